@@ -3,8 +3,10 @@ package io.twofold.mongodb;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.ReplaceOptions;
+import com.mongodb.client.model.Updates;
 import io.twofold.mongodb.Registration.ManagedCollection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -15,7 +17,7 @@ import org.bson.BsonString;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The documents {@code {_id: "attached/NAME", uuid, isCreated, options}} in {@link
+ * The documents {@code {_id: "attached/NAME", uuid, isCreated, options, isRevoked}} in {@link
  * Registration#COLLECTION}. Each names a collection that has passed the checks of an attachment. A
  * catalog does not tell such a collection from a created one, which must start empty.
  */
@@ -28,6 +30,9 @@ record AttachmentMarkers(Supplier<MongoCollection<BsonDocument>> metadata) {
 
   /** The owner's options that the guard replaces. */
   private static final String OPTIONS = "options";
+
+  /** Whether the marker no longer lets a new collection keep its documents. */
+  private static final String IS_REVOKED = "isRevoked";
 
   void add(String name, BsonBinary uuid, boolean isCreated, BsonDocument options) {
     metadata
@@ -44,8 +49,19 @@ record AttachmentMarkers(Supplier<MongoCollection<BsonDocument>> metadata) {
     metadata.get().deleteOne(createFilter(name));
   }
 
+  void revokeExcept(List<String> names) {
+    metadata
+        .get()
+        .updateMany(
+            Filters.and(
+                Filters.regex(RecordFormat.ID, "^" + PREFIX),
+                Filters.nin(RecordFormat.ID, names.stream().map(name -> PREFIX + name).toList())),
+            Updates.set(IS_REVOKED, true));
+  }
+
   boolean contains(ManagedCollection collection) {
-    return findMarker(collection.name(), collection.uuid()) != null;
+    BsonDocument marker = findMarker(collection.name(), collection.uuid());
+    return marker != null && !marker.containsKey(IS_REVOKED);
   }
 
   /** Returns whether a collection was attached, and was not created by this cluster before that. */

@@ -292,6 +292,17 @@ final class ManagedDatabase {
     return attachment;
   }
 
+  /**
+   * Precedes the replay of an older state, whose markers may be older than a collection that was
+   * created empty under the same name.
+   */
+  void revokeUnusedAttachments() {
+    attachments.revokeExcept(
+        readRegistration(Catalog.EMPTY).collections().stream()
+            .map(ManagedCollection::name)
+            .toList());
+  }
+
   void checkCatalog(Catalog current, Catalog next) {
     for (Catalog.DocumentCollection collection : next.collections().values()) {
       if (collection.id() >= current.nextId()) {

@@ -164,9 +164,26 @@ record MongoShard(
         () -> {
           // The change stream and the registration may be those of the newer state.
           database.forgetCatalog();
+          database.revokeUnusedAttachments();
           return database
               .getFences()
               .tryReplaceFence(getFenceFilter(), expectedFence, expectedLeaderId, newFence);
+        });
+  }
+
+  @Override
+  public CompletableFuture<?> stopCollections(Catalog catalog, Set<Integer> collectionIds) {
+    return call(
+        () -> {
+          for (Catalog.DocumentCollection collection : catalog.collections().values()) {
+            if (collectionIds.contains(collection.id())) {
+              database
+                  .getForeignWriteLog()
+                  .recordOlderState(collection, database.getConnection().readClusterTime());
+            }
+          }
+          database.getDetector().refreshForeignWriteLog(database.getRegistration(catalog));
+          return collectionIds;
         });
   }
 

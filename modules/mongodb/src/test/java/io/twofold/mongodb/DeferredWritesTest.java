@@ -1538,24 +1538,13 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"expiry", "acceptance", "attachment", "copy"})
+  @ValueSource(strings = {"expiry", "copy"})
   void olderStateThatNoReplayCanRepairIsNotServed(String cause) {
     startRetaining();
     Runnable restoreOlder = copyDatabase();
     write(KEY, append("/a", "2"));
-    switch (cause) {
-      case "expiry" -> world.runFor(19_000);
-      case "attachment" -> {
-        runCommand("{insert: 'other', documents: [{_id: 'k'}]}");
-        mongo.attachCollection("other", null, false).join();
-        catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
-      }
-      case "acceptance" -> {
-        insertWithBypass("foreign");
-        awaitProblem("collection trips");
-        acceptContents();
-      }
-      default -> {}
+    if (cause.equals("expiry")) {
+      world.runFor(19_000);
     }
     awaitFlush();
 
@@ -1566,6 +1555,84 @@ final class DeferredWritesTest extends MongoStoreContract {
     }
     awaitProblem("has lost acknowledged writes");
     assertThat(trips.find().first().getArray("a")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stateFromBeforeAnAttachmentStopsOnlyThatCollection(boolean returnsToLatest) {
+    ByteKey attachedKey = DocumentKeys.encode(2, "k");
+    runCommand("{create: 'other'}");
+    startRetaining();
+    Runnable restoreOlder = copyDatabase();
+    runCommand("{insert: 'other', documents: [{_id: 'k', a: [1]}]}");
+    mongo.attachCollection("other", null, false).join();
+    catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
+    write(attachedKey, append("/a", "2"));
+    write(KEY, append("/a", "2"));
+    Runnable restoreLatest = copyDatabase();
+
+    restoreOlder.run();
+    restartNode();
+    assertThat(read("/a")).isEqualTo("[1,2]");
+    assertThat(store.findOutage(KEY)).isNull();
+    assertThat(store.findOutage(attachedKey)).contains("older state", "collection other");
+    assertThat(database.getCollection("other").countDocuments()).isZero();
+
+    if (returnsToLatest) {
+      restoreLatest.run();
+      restartNode();
+      assertThat(read("/a")).isEqualTo("[1,2]");
+    } else {
+      runCommand(
+          "{insert: 'other', documents: [{_id: 'k', a: [1]}], bypassDocumentValidation: true}");
+    }
+    runCommand(
+        "{update: 'twofold.metadata', updates: [{q: {_id: 'changed/other'}, u: {$set: {accepted: true}}}]}");
+    world.runUntil("the collection resumes", 10_000, () -> store.findOutage(attachedKey) == null);
+    assertThat(get(attachedKey, "/a").value()).isEqualTo(toBytes("[1,2]"));
+  }
+
+  @Test
+  void stateFromBeforeAnAcceptanceNeedsAnotherAcceptance() {
+    startRetaining();
+    Runnable restoreOlder = copyDatabase();
+    write(KEY, append("/a", "2"));
+    insertWithBypass("foreign");
+    awaitProblem("collection trips");
+    acceptContents();
+    awaitFlush();
+
+    restoreOlder.run();
+    awaitProblem("older state");
+    assertThat(trips.find().first().getArray("a")).hasSize(1);
+
+    acceptContents();
+    assertThat(read("/a")).isEqualTo("[1,2]");
+  }
+
+  /** A detachment, or an attachment that fails after its check, leaves a marker. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ownersCollectionInAnOlderStateIsNotServedAsACreatedOne(boolean hasMarker) {
+    startRetaining();
+    runCommand("{insert: 'other', documents: [{_id: 'owners'}]}");
+    if (hasMarker) {
+      mongo.attachCollection("other", null, false).join();
+    }
+    Runnable restoreOlder = copyDatabase();
+    runCommand("{delete: 'other', deletes: [{q: {}, limit: 0}]}");
+    Catalog next = catalog.apply(new SchemaChange.CreateCollection("other"));
+    mongo.checkCatalog(catalog, next).join();
+    catalog = next;
+    write(DocumentKeys.encode(2, "k"), replace("{}"));
+    write(KEY, append("/a", "2"));
+    awaitFlush();
+
+    restoreOlder.run();
+    restartNode();
+
+    assertThat(read("/a")).isEqualTo("[1,2]");
+    assertThat(store.findOutage(DocumentKeys.encode(2, "owners"))).contains("collection other");
   }
 
   @Test

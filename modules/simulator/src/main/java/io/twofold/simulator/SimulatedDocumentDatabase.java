@@ -385,6 +385,12 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
           });
     }
 
+    /** No other program writes here, so each older state has the documents of an attachment. */
+    @Override
+    public CompletableFuture<?> stopCollections(Catalog catalog, Set<Integer> collectionIds) {
+      return call(() -> true);
+    }
+
     @Override
     public CompletableFuture<ReadResult> read(
         Catalog catalog, List<ByteKey> keys, long snapshotTime) {

@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChangeReplayer {
   private static final int MAX_BATCH_COUNT = 250;
+  private static final String OLD_CATALOG_PROBLEM =
+      "the catalog of this node is older than the writes that it must repeat";
 
   private final ReplicatedStore log;
   private final DocumentDatabase database;
@@ -115,7 +117,23 @@ final class ChangeReplayer {
   }
 
   private void raiseFence() {
-    sendBatch(List.of(), this::replayNextPage, rejection -> session.fail(rejection.problem()));
+    sendBatch(List.of(), this::stopCollections, rejection -> session.fail(rejection.problem()));
+  }
+
+  /** A replay that fails later must not reset an operator's acceptance at each attempt. */
+  private void stopCollections() {
+    Catalog catalog = collections.getCatalog();
+    Set<Integer> ids = retained.selectIdsToStop();
+    if (ids.stream().anyMatch(id -> id >= catalog.nextId())) {
+      session.fail(OLD_CATALOG_PROBLEM);
+      return;
+    }
+    session.calls.await(
+        database.stopCollections(catalog, ids),
+        _ -> {
+          retained.advanceReplay(requireNonNull(retained.findReplay()).cursor());
+          log.whenDurable(this::replayNextPage);
+        });
   }
 
   private void replayNextPage() {
@@ -191,7 +209,7 @@ final class ChangeReplayer {
     }
     if (changesByKey.keySet().stream()
         .anyMatch(key -> DocumentKeys.getCollectionId(key) >= catalog.nextId())) {
-      session.fail("the catalog of this node is older than the writes that it must repeat");
+      session.fail(OLD_CATALOG_PROBLEM);
       return;
     }
     changesByKey.keySet().removeIf(key -> collections.isDropped(DocumentKeys.getCollectionId(key)));

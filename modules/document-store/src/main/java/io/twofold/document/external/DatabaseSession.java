@@ -512,7 +512,7 @@ final class DatabaseSession {
     snapshotTime = commitTime;
     isVerified = true;
     isReplaying = false;
-    retained.recordFence(newFence, appliedCatalog, problems.pollRefusalChange());
+    retained.recordFence(newFence, appliedCatalog, problems.pollRefusalChanges());
     isWriting = false;
     health.recordSuccess();
     scheduleCalls();

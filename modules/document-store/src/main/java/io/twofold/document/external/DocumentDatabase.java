@@ -204,6 +204,13 @@ public interface DocumentDatabase {
   /** Durably sets the fence, if that is {@code expectedFence} and was written by that leader. */
   CompletableFuture<Boolean> replaceFence(long expectedFence, long expectedLeaderId, long newFence);
 
+  /**
+   * Durably stops each of {@code collectionIds} that {@code catalog} has, as a foreign write does,
+   * since the database has returned to a state that may lack some of its documents. Later calls
+   * report every collection that is stopped by now.
+   */
+  CompletableFuture<?> stopCollections(Catalog catalog, Set<Integer> collectionIds);
+
   /** Gives a shard without a fence the inherited one, if its parent has durably reached that. */
   CompletableFuture<?> inheritFence(InheritedFence inherited);
 

@@ -15,3 +15,6 @@ It also ignored a pending foreign key, which is enforced, so a cycle under one s
 **Tests.** `ReferencedRowExpiryTest.cycleIsDeletedOnceAllThatReferenceItHaveExpired`, `ringsOfOneTableAreDeleted`, `ringWhoseRowsAllReferenceOneOfThemIsDeleted`, `ringUnderAPendingForeignKeyIsDeleted`, `ringBeyondTheLimitOfASearchIsOverdueUntilItIsOpened`.
 
 **Cost.** A search reads up to 2,048 rows, so a larger cycle still stays. `ringBeyondTheLimitOfASearchIsDeleted` shows that, and is expected to fail. A chain of more expired rows that a live row keeps is reported as overdue too, since the search cannot tell it from a cycle.
+
+**Why a limit remains.** Each row of a cycle has a child in it, so no part can be deleted without breaking the foreign key, and expiry may change no other column. The whole cycle must fit one transaction. With a check and a deletion for each row, one request holds 5,000; raising the limit to that was not tried.
+A chain has no such limit (`chainBeyondTheLimitOfASearchIsDeleted`): with a search of 300 rows, a simulated chain of 1,500 was gone within 20 s.

@@ -102,6 +102,17 @@ class AuthorityRotationTest {
   }
 
   @Test
+  void switchNamesANodeWhoseFileWasMovedAway() throws Exception {
+    try (SecuredCluster cluster = new SecuredCluster(directory, HOSTS.toArray(String[]::new))) {
+      cluster.issue("authority", "add").assertSuccess();
+      Files.delete(cluster.getCaFile().resolveSibling("nodes/127.0.0.3.pem"));
+
+      assertThat(cluster.issue("authority", "switch").errorOutput())
+          .contains("nodes/ has no file of 127.0.0.3.", "issue certificate");
+    }
+  }
+
+  @Test
   void stepsOutOfOrderChangeNothing() throws Exception {
     try (SecuredCluster cluster = new SecuredCluster(directory, HOSTS.getFirst())) {
       cluster.issue("authority", "switch").assertFailure("'add' first");

@@ -1,5 +1,6 @@
 package io.twofold.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
@@ -34,6 +35,7 @@ import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.bson.Document;
 import org.bson.types.ObjectId;
 import org.junit.jupiter.api.AutoClose;
@@ -389,6 +391,37 @@ final class MongoRestrictionsTest {
       case "duplicate" -> restore.assertFailure("unique index i");
       default -> restore.assertFailure("document 'b'", "100 levels");
     }
+  }
+
+  @Test
+  void restoreOfALocalClusterRemovesAFinishedTrial() throws IOException {
+    Path configFile = writeConfig(database.getName());
+    CRC32C checksum = new CRC32C();
+    checksum.update("temporary-a".getBytes(UTF_8));
+    Files.writeString(
+        configFile,
+        Files.readString(configFile)
+            .replaceFirst(
+                "cluster_id: .*", "cluster_id: temporary-a-%08x".formatted(checksum.getValue())));
+    Path backup = directory.resolve("backup");
+    try (EmbeddedCluster trial = new EmbeddedCluster(configFile, true)) {
+      ImportFixtures.changeSchema(trial, new SchemaChange.CreateCollection("c"));
+      trial.commit("put", Operations.putDocument("c", "a", "{}"));
+      CommandRun.run("backup", "--connect", trial.getGrpcAddress(), "--output", backup)
+          .assertSuccess();
+    }
+
+    CommandRun.run(
+            "restore",
+            "--backup",
+            backup,
+            "--dir",
+            directory.resolve("restored"),
+            "--document-store",
+            server.getUrl(database.getName()))
+        .assertSuccess();
+
+    assertThat(database.listCollectionNames()).doesNotContain("c");
   }
 
   private static void setFormatsOfRelease030(Path manifest) throws IOException {

@@ -9,6 +9,7 @@ import io.twofold.configuration.credentials.AuthorityRotation;
 import io.twofold.configuration.credentials.CredentialDirectory;
 import io.twofold.model.StoreName;
 import io.twofold.server.access.Permission;
+import io.twofold.topology.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -135,8 +136,8 @@ public final class IssueCommand {
       @Parameters(paramLabel = "STEP", description = "add, then switch, then retire.")
           RotationStep step)
       throws IOException, GeneralSecurityException {
-    AuthorityRotation rotation =
-        new AuthorityRotation(CredentialDirectory.locateBeside(config.getFile()));
+    CredentialDirectory credentials = CredentialDirectory.locateBeside(config.getFile());
+    AuthorityRotation rotation = new AuthorityRotation(credentials);
     switch (step) {
       case ADD -> {
         rotation.addAuthority(config.readConfig().clusterId());
@@ -146,6 +147,13 @@ public final class IssueCommand {
       case SWITCH -> {
         rotation.switchAuthority();
         report("Reissued the files in nodes/. Copy each to its node, then run 'retire'.");
+        for (NodeConfig node : config.readConfig().nodes()) {
+          if (credentials.listNodeHosts(node.name()).isEmpty()) {
+            report(
+                "nodes/ has no file of %s. Unless that node was removed, run `twofold issue certificate` for it before 'retire'."
+                    .formatted(node.name()));
+          }
+        }
       }
       case RETIRE -> {
         rotation.retireAuthority();

@@ -19,7 +19,9 @@ import io.twofold.configuration.ConfigFile;
 import io.twofold.configuration.DataDirectory;
 import io.twofold.configuration.credentials.ArchiveStores;
 import io.twofold.configuration.credentials.DatabaseUrls;
+import io.twofold.localcluster.DatabaseSetup;
 import io.twofold.localcluster.LocalCluster;
+import io.twofold.model.TwofoldException;
 import io.twofold.runtime.process.Ports;
 import io.twofold.snapshot.cut.Salvage;
 import io.twofold.storage.Directories;
@@ -199,6 +201,7 @@ public final class RestoreCommand implements Callable<Integer> {
       backup = Backup.open(backupDirectory);
       requireAcceptedLoss(backup.getManifest().salvage(), config);
       DatabaseUrls urls = layout.getDatabases().getUrls();
+      removeTrials(urls);
       backup = prepareBackup(backup, urls);
       try (var _ = OutputDirectory.claim(directory)) {
         restoreLocalCluster(backup, config, urls, directory);
@@ -214,6 +217,14 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     ExportDirectory.reportPausedExpiry(backup.getManifest().catalog().mapExpiryPolicies().keySet());
     output.print(BackupCommand.describeBackup(backup.getManifest()));
+  }
+
+  private static void removeTrials(DatabaseUrls urls) {
+    try {
+      DatabaseSetup.prepareDatabases(urls);
+    } catch (TwofoldException _) {
+      // RestoreCheck refuses that MongoDB database too, with the advice for a restore.
+    }
   }
 
   private void requireAcceptedLoss(@Nullable Salvage salvage, ClusterConfig config) {

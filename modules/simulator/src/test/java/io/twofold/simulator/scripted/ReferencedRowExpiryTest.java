@@ -92,6 +92,19 @@ final class ReferencedRowExpiryTest extends ConstrainedCluster {
     assertThat(cluster.sumGauge("twofold.expiry.overdue.seconds")).isZero();
   }
 
+  @Test
+  void chainBeyondTheLimitOfASearchIsDeleted() {
+    world.setLimits(
+        limit -> limit.name().equals("expiry_search_row_count") ? 300 : limit.defaultValue());
+    createLinkedTables(SHIFTS);
+    commit(createPuts(700, id -> List.of(putRow(SHIFTS, id, Math.max(0, id - 1), PAST))));
+
+    setPolicy(SHIFTS);
+    world.runFor(2 * MAX_DELAY_MS);
+
+    assertThat(countRows(SHIFTS, 700)).isZero();
+  }
+
   /** The check of the earlier rows needs a snapshot, so the foreign key stays pending. */
   @Test
   void ringUnderAPendingForeignKeyIsDeleted() {

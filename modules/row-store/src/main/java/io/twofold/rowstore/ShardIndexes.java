@@ -51,9 +51,9 @@ final class ShardIndexes {
   private long followedCatalogVersion = -1;
 
   /** The version of a table's indexes, and the locks that lookups hold in earlier indexes. */
-  private record FollowedTable(long version, List<LookupLock> droppedLocks) {}
+  private record FollowedTable(long version, List<LookupLocks> droppedLocks) {}
 
-  private record LookupLock(RowBranch holder, byte[] key) {}
+  private record LookupLocks(RowBranch holder, List<byte[]> keys) {}
 
   /** {@code branches} is a view of all attempts on the shard. */
   ShardIndexes(
@@ -143,16 +143,17 @@ final class ShardIndexes {
     if (layout.getIndexes().getVersion() == 0) {
       return true;
     }
-    List<LookupLock> droppedLocks = followTable(tableId, layout).droppedLocks;
+    List<LookupLocks> droppedLocks = followTable(tableId, layout).droppedLocks;
     if (droppedLocks.isEmpty()) {
       return true;
     }
-    droppedLocks.removeIf(lock -> !lock.holder.isActive());
-    for (LookupLock lock : droppedLocks) {
-      if (!lock.holder.equals(writer)
-          && participant.getLockTable().acquire(writer, lock.key, LockMode.INTENTION, writer)
-              == null) {
-        return false;
+    droppedLocks.removeIf(locks -> !locks.holder.isActive());
+    for (LookupLocks locks : droppedLocks) {
+      // A writer skips its own locks at once, and waits at the first lock of any other holder.
+      for (byte[] key : locks.holder.equals(writer) ? List.<byte[]>of() : locks.keys) {
+        if (participant.getLockTable().acquire(writer, key, LockMode.INTENTION, writer) == null) {
+          return false;
+        }
       }
     }
     return true;
@@ -247,9 +248,10 @@ final class ShardIndexes {
     return branches.stream().filter(branch -> branch.isWritingIn(prefix, end)).toList();
   }
 
-  private List<LookupLock> listDroppedLocks(int tableId, IndexLayouts indexes) {
-    List<LookupLock> locks = new ArrayList<>();
+  private List<LookupLocks> listDroppedLocks(int tableId, IndexLayouts indexes) {
+    List<LookupLocks> locks = new ArrayList<>();
     for (RowBranch branch : branches) {
+      List<byte[]> keys = new ArrayList<>();
       for (RowHold hold = branch.getFirstRowHold(); hold != null; hold = hold.getNextHold()) {
         byte[] lockKey = hold.getRow().getKey();
         byte[] key =
@@ -261,8 +263,11 @@ final class ShardIndexes {
             && IndexKeys.isIndexKey(key)
             && RowKeys.decodeTableId(key) == tableId
             && indexes.findIndex(key) == null) {
-          locks.add(new LookupLock(branch, lockKey));
+          keys.add(lockKey);
         }
+      }
+      if (!keys.isEmpty()) {
+        locks.add(new LookupLocks(branch, keys));
       }
     }
     return locks;

@@ -1,5 +1,6 @@
 package io.twofold.api;
 
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -7,14 +8,18 @@ import org.jspecify.annotations.Nullable;
 public final class TraceParents {
   public static final String HEADER = "traceparent";
 
-  /** The lowest bit of the flags is the sampled flag. */
+  private static final String VERSION = "00";
+
+  /** The lowest bit of the flags is the sampled flag. A later version may append fields. */
   private static final Pattern SAMPLED =
-      Pattern.compile("00-(?!0{32})[0-9a-f]{32}-(?!0{16})[0-9a-f]{16}-[0-9a-f][13579bdf]");
+      Pattern.compile(
+          "(?!ff|00.{54})[0-9a-f]{2}(-(?!0{32})[0-9a-f]{32}-(?!0{16})[0-9a-f]{16}-[0-9a-f][13579bdf])(?:-.*)?");
 
   private TraceParents() {}
 
-  /** Returns {@code value} if it is valid and sampled, and otherwise null. */
+  /** Returns {@code value} in version 00 if it is valid and sampled, and otherwise null. */
   public static @Nullable String selectSampled(@Nullable String value) {
-    return value != null && SAMPLED.matcher(value).matches() ? value : null;
+    Matcher fields = value == null ? null : SAMPLED.matcher(value);
+    return fields != null && fields.matches() ? VERSION + fields.group(1) : null;
   }
 }

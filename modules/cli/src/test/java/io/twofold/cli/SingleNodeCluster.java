@@ -32,11 +32,16 @@ final class SingleNodeCluster implements AutoCloseable {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   SingleNodeCluster(Path directory) throws Exception {
-    node =
+    this(
         new EmbeddedCluster(
             EmbeddedCluster.writeConfig(
                 directory.resolve("cluster"), new ShardCounts(2, 2, 2), Settings.DEFAULTS),
-            true);
+            true));
+  }
+
+  /** Takes ownership of {@code node}. */
+  SingleNodeCluster(EmbeddedCluster node) {
+    this.node = node;
     client =
         TwofoldClient.builder(List.of(getGrpcAddress())).timeout(Duration.ofSeconds(60)).connect();
     client.createTable(

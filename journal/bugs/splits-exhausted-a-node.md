@@ -10,6 +10,6 @@
 
 **Measured** on one node with `-Xmx512m`, in one run: 31 MB of live heap and 1,126 files with 90 shards, 50 MB and 3,270 with 269, and 60 MB and 4,259 with 348.
 
-**Test.** `SplitFaultTest.splitsAreDroppedOnceANodeHasAllReplicasThatItCanHold`. The retention and the stall have none.
+**Tests.** `SplitFaultTest.splitsAreDroppedOnceANodeHasAllReplicasThatItCanHold`, and `childrenRetainNoEarlierMetadata`, which fails with the former supplier. The stall has none, since it is a matter of CPU time.
 
 **Cost.** New shards stay on their parent's nodes until the last split, so near the limit a large request must be repeated after the rebalancing.

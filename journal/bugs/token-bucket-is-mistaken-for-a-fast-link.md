@@ -19,6 +19,8 @@ On a new connection that was 1 MiB, which the link had never sustained. Heartbea
 Seven combinations of bucket and round trip stay under 127 ms. A second reader found no initial limit that reaches the goal of 50 ms.
 Puts that follow each other within a second still moved the sender's leaderships once, as [a backlog does](link-backlogs-deposed-the-wrong-leaders.md), also with a bucket of 3 kB.
 
+**Why no window avoids it.** A bucket can end at any byte, and until then its acknowledgements equal those of a fast link. All that is in flight at that moment then drains at the slow rate, ahead of any heartbeat on any connection. To queue under 127 ms at 10 Mbit/s and 60 ms, a sender could never have more than 234 kB in flight, which would limit every link with that round trip to 31 Mbit/s.
+
 **A longer timeout.** A follower now waits for one more election timeout while fragments from its leader's node keep arriving; after that the leader steps down anyway. Behind a proxy with a bucket of 256 KiB, 10 Mbit/s and 60 ms, six puts of 1 MB moved the leaders in the one run before, and none in two runs after. Each of those two still had one round of pre-votes, which failed. A shard whose leader hangs while its node sends bulk data fails over 300 ms later.
 
 **Tests.** `ElectionTest.bulkDataFromTheLeadersNodeExtendsTheTimeoutOnce`, `FragmentWindowTest.tokenBucketIsNotMistakenForAFastLink`, and two that are expected to fail: `largeTokenBucketDelaysNoHeartbeat` and `tokenBucketQueuesNoLongerThanAnyOtherLink`.

@@ -240,8 +240,7 @@ final class LocalReplicas implements Topology.Listener {
     if (!agents.containsKey(shard)) {
       EventLoop loop = getLoop(shard, metadata);
       shardsOnDisk.add(shard);
-      ReplicaAgent agent =
-          new ReplicaAgent(shard, loop, topology, nextSheddingMs, host::hasDamagedLog);
+      ReplicaAgent agent = new ReplicaAgent(shard, loop, topology, nextSheddingMs, host);
       agents.put(shard, agent);
       boolean suspendsShard = shouldSuspend(shard);
       // The replica must not retain the whole metadata, which grows with the shards.

@@ -10,10 +10,12 @@ import io.twofold.raft.KnownPlacement;
 import io.twofold.raft.LogPosition;
 import io.twofold.raft.RaftGroup;
 import io.twofold.raft.RaftStatus;
+import io.twofold.replication.ReplicaHost;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.topology.Topology;
+import io.twofold.topology.health.Heartbeat;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.placement.ShardPlacement;
 import java.util.ArrayList;
@@ -21,7 +23,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +42,7 @@ final class ReplicaAgent {
   private final EventLoop loop;
   private final Topology topology;
   private final AtomicLong nextSheddingMs;
-  private final BooleanSupplier hasDamagedLog;
+  private final ReplicaHost host;
 
   private @Nullable RaftGroup raft;
   private @Nullable LeadershipPolicy policy;
@@ -58,8 +59,8 @@ final class ReplicaAgent {
       EventLoop loop,
       Topology topology,
       AtomicLong nextSheddingMs,
-      BooleanSupplier hasDamagedLog) {
-    this.hasDamagedLog = hasDamagedLog;
+      ReplicaHost host) {
+    this.host = host;
     this.nextSheddingMs = nextSheddingMs;
     this.shard = shard;
     this.loop = loop;
@@ -143,7 +144,7 @@ final class ReplicaAgent {
           .getBootstrap()
           .checkLeaderPosition(shard, new LogPosition(status.term(), status.commitIndex()));
     }
-    String warning = leads ? describeLaggingVoters(status) : status.stallReason();
+    String warning = leads ? describeLaggingVoters(status) : describeStall(status);
     topology.getHealth().setWarning(shard, warning == null ? findNodeWarning() : warning);
     isRecovered = status.stallReason() == null && status.leaderNodeId() != ShardRouter.NO_LEADER;
     fullQuorumPolls = leads && needsFullNode(status) ? fullQuorumPolls + 1 : 0;
@@ -157,8 +158,14 @@ final class ReplicaAgent {
     }
   }
 
+  private @Nullable String describeStall(RaftStatus status) {
+    return status.stallReason() != null && host.hasSnapshotLackedSpace(shard)
+        ? Heartbeat.Warning.NO_SPACE_FOR_COPY
+        : status.stallReason();
+  }
+
   private @Nullable String findNodeWarning() {
-    return hasDamagedLog.getAsBoolean()
+    return host.hasDamagedLog()
         ? "replacing a damaged segment of the write-ahead log"
         : topology.getBootstrap().findCopySuspicion();
   }

@@ -195,6 +195,11 @@ final class HostedReplica {
     return requireNonNull(running).raft().getStatus().stallReason() != null;
   }
 
+  /** See {@link LocalStore#hasSnapshotLackedSpace}. */
+  boolean hasSnapshotLackedSpace() {
+    return running != null && running.store().hasSnapshotLackedSpace();
+  }
+
   /** Returns whether the replica has caught up with its peers since it was created. Thread-safe. */
   boolean hasRecovered() {
     return hasRecovered;

@@ -164,6 +164,12 @@ public final class ReplicaHost implements AutoCloseable {
     return replica != null && replica.hasRecovered();
   }
 
+  /** Returns whether a copy of {@code shard} has recently not fit. Called on the replica's loop. */
+  public boolean hasSnapshotLackedSpace(ShardId shard) {
+    HostedReplica replica = replicas.get(shard);
+    return replica != null && replica.hasSnapshotLackedSpace();
+  }
+
   /** Passes each replica to {@code listener}, on its loop, when it starts or restarts. */
   public void setReplicaListener(Consumer<LocalReplica> listener) {
     replicaListener = listener;

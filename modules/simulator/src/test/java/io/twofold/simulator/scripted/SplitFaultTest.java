@@ -11,9 +11,14 @@ import io.twofold.replication.Endpoint;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
+import io.twofold.topology.Topology;
+import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.placement.ReplicaCount;
+import java.lang.ref.WeakReference;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -228,6 +233,31 @@ final class SplitFaultTest extends SplittableCluster {
     assertThat(countSplits()).isEqualTo(2);
     assertThat(getStatus(getGateway()).splits().failure()).contains("allow 4 replicas");
     assertThat(readCounts(kept, moved)).containsOnly(1L);
+  }
+
+  /** A version for each child would make the heap grow with the square of the shards. */
+  @Test
+  void childrenRetainNoEarlierMetadata() {
+    startWithCounts();
+    Object topology = assertThat(getLeader(parent).node()).extracting("topology").actual();
+    Map<Long, WeakReference<?>> referencesByVersion = new TreeMap<>();
+    changeCluster(new ClusterChange.SplitRole(Role.ROW, 10));
+    world.runUntil(
+        "the shards are split",
+        60_000,
+        () -> {
+          ClusterMetadata metadata = ((Topology) topology).getMetadata();
+          referencesByVersion.putIfAbsent(metadata.version(), new WeakReference<>(metadata));
+          return metadata.state().splits().origins().size() == 8;
+        });
+    cluster.waitUntilSettled();
+    world.runFor(10_000);
+
+    System.gc();
+
+    assertThat(referencesByVersion).hasSizeGreaterThan(8);
+    assertThat(referencesByVersion.values().stream().filter(version -> !version.refersTo(null)))
+        .hasSizeLessThan(3);
   }
 
   @Test

@@ -18,6 +18,10 @@ import org.slf4j.LoggerFactory;
 final class DiskTasks {
   private static final Logger LOG = LoggerFactory.getLogger(DiskTasks.class);
   private static final long RETRY_DELAY_MS = 500;
+
+  /** Outlasts the timeout after which a failed transfer starts again. */
+  private static final long FULL_TRANSFER_REPORT_MS = 30_000;
+
   private static final int MAX_UNCOUNTED_BYTES = 8 << 10;
 
   private final String storeName;
@@ -27,6 +31,7 @@ final class DiskTasks {
   private final Executor writer;
   private final Counter diskFullCounter;
   private boolean diskFull;
+  private long fullTransferTimeMs = Long.MIN_VALUE;
   private volatile boolean closed;
 
   /** A blocking call. */
@@ -136,7 +141,19 @@ final class DiskTasks {
 
   /** Runs a task that writes a part of an incoming snapshot. */
   <T> void writeTransfer(Task<T> task, Consumer<T> callback, Runnable onDiskFull) {
-    write(resources.getTransferWorkers(), task, callback, onDiskFull);
+    write(
+        resources.getTransferWorkers(),
+        task,
+        callback,
+        () -> {
+          fullTransferTimeMs = loop.nowMs();
+          onDiskFull.run();
+        });
+  }
+
+  /** Returns whether an incoming snapshot has recently found no space. */
+  boolean hasTransferLackedSpace() {
+    return fullTransferTimeMs > loop.nowMs() - FULL_TRANSFER_REPORT_MS;
   }
 
   /** Runs {@link Database#reclaimSpace}. {@code onEnded} also runs if the disk was too full. */

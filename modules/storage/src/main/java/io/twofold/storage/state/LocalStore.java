@@ -500,6 +500,11 @@ public final class LocalStore {
         database, maxGrowthBytes, diskTasks, fileWriter, this::replaceState);
   }
 
+  /** Returns whether {@link #installSnapshot} has recently failed for lack of disk space. */
+  public boolean hasSnapshotLackedSpace() {
+    return diskTasks.hasTransferLackedSpace();
+  }
+
   /**
    * Hides keys from each later view and {@link #scanIfNeeded}, which gets a thread-safe filter from
    * {@code supplier}.

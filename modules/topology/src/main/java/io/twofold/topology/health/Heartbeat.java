@@ -52,7 +52,12 @@ public record Heartbeat(
       long sizeBytes,
       long writeBytesPerSecond) {}
 
-  public record Warning(ShardId shard, String text) {}
+  public record Warning(ShardId shard, String text) {
+    /**
+     * The text by which the planner learns that a shard does not fit on a node that is not full.
+     */
+    public static final String NO_SPACE_FOR_COPY = "lacks the disk space for a copy of the shard";
+  }
 
   public static Heartbeat decode(ByteReader reader) {
     return new Heartbeat(

@@ -2,12 +2,17 @@ package io.twofold.topology.placement;
 
 import io.twofold.model.ShardId;
 import io.twofold.topology.NodeConfig;
+import io.twofold.topology.health.Heartbeat;
 import io.twofold.topology.health.PeerDirectory;
 import io.twofold.topology.metadata.ClusterMetadata;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Selects the voters of a shard's next move. The desired voters stay as planned, so a replica moves
@@ -16,13 +21,25 @@ import java.util.Optional;
 final class MoveTargets {
   private final PeerDirectory peers;
 
+  /**
+   * The nodes that have lacked space during each shard's repair. Such a node stops reporting that
+   * once a substitute replaces it.
+   */
+  private final Map<ShardId, Set<Integer>> rejectedIdsByShard = new ConcurrentHashMap<>();
+
   MoveTargets(PeerDirectory peers) {
     this.peers = peers;
   }
 
-  /** Returns whether a node would need a copy of the shard, and has a full disk. */
-  boolean lacksSpace(int nodeId, ShardPlacement placement) {
-    return peers.isFull(nodeId) && !placement.replicas().contains(nodeId);
+  /** Returns whether a node would need a copy of the shard, and has no space for it. */
+  boolean lacksSpace(int nodeId, ShardId shard, ShardPlacement placement) {
+    Heartbeat heartbeat = peers.findHeartbeat(nodeId);
+    return heartbeat != null
+        && !placement.replicas().contains(nodeId)
+        && (peers.isFull(nodeId)
+            || heartbeat
+                .warnings()
+                .contains(new Heartbeat.Warning(shard, Heartbeat.Warning.NO_SPACE_FOR_COPY)));
   }
 
   /**
@@ -33,13 +50,25 @@ final class MoveTargets {
     ShardPlacement placement = metadata.getPlacement(shard);
     List<NodeConfig> activeNodes = Placement.listActiveNodes(metadata.members(), shard.role());
     if (activeNodes.stream().map(NodeConfig::id).toList().containsAll(placement.replicas())) {
+      rejectedIdsByShard.remove(shard);
       return placement.desired();
     }
+    Set<Integer> rejectedIds = new HashSet<>(rejectedIdsByShard.getOrDefault(shard, Set.of()));
+    activeNodes.stream()
+        .map(NodeConfig::id)
+        .filter(nodeId -> lacksSpace(nodeId, shard, placement))
+        .forEach(rejectedIds::add);
+    rejectedIds.removeAll(placement.replicas());
+    rejectedIdsByShard.put(shard, rejectedIds);
+    List<NodeConfig> candidates =
+        activeNodes.stream().filter(node -> !rejectedIds.contains(node.id())).toList();
     List<Integer> voters = new ArrayList<>(placement.desired());
-    voters.removeIf(nodeId -> lacksSpace(nodeId, placement));
+    voters.removeAll(rejectedIds);
     while (voters.size() < placement.desired().size()) {
-      Optional<NodeConfig> substitute = findSubstitute(voters, activeNodes, shard, metadata);
+      Optional<NodeConfig> substitute = findSubstitute(voters, candidates, shard, metadata);
       if (substitute.isEmpty()) {
+        // Any of the rejected nodes may get more space.
+        rejectedIdsByShard.remove(shard);
         return placement.desired();
       }
       voters.add(substitute.get().id());
@@ -52,12 +81,12 @@ final class MoveTargets {
    * load.
    */
   private Optional<NodeConfig> findSubstitute(
-      List<Integer> voters, List<NodeConfig> activeNodes, ShardId shard, ClusterMetadata metadata) {
+      List<Integer> voters, List<NodeConfig> candidates, ShardId shard, ClusterMetadata metadata) {
     ShardPlacement placement = metadata.getPlacement(shard);
     ZoneLimit zoneLimit =
         Placement.getZoneLimit(metadata.members(), shard.role(), metadata.getReplicaCount());
-    return activeNodes.stream()
-        .filter(node -> !voters.contains(node.id()) && !lacksSpace(node.id(), placement))
+    return candidates.stream()
+        .filter(node -> !voters.contains(node.id()))
         .filter(
             node -> peers.isReachable(node.id()) && zoneLimit.permitsAddition(voters, node.id()))
         .min(

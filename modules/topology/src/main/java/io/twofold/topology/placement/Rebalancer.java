@@ -158,7 +158,7 @@ public final class Rebalancer {
             && unreachable.size() < listUnreachable(replicas).size();
     return hasLeader.test(shard)
         && (unreachable.isEmpty() || isPartialRepair)
-        && voters.stream().noneMatch(nodeId -> targets.lacksSpace(nodeId, placement));
+        && voters.stream().noneMatch(nodeId -> targets.lacksSpace(nodeId, shard, placement));
   }
 
   private List<Integer> listUnreachable(List<Integer> nodeIds) {

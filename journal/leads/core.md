@@ -1,0 +1,13 @@
+# Leads on replication and storage
+
+| Lead | State |
+|---|---|
+| A dead node's replica is copied again and again to a spare that is not full, but too small. | [Fixed](../bugs/replica-was-copied-for-ever-to-a-node-where-it-did-not-fit.md) |
+| An archive's base, a split's mirror or an only replica takes a damaged MANIFEST for an earlier checkpoint. | Fixed: [exports and mirrors](../bugs/damaged-manifest-spread-to-other-replicas.md), [an only replica](../bugs/cut-manifest-made-a-start-delete-table-files.md) |
+| An export that misses a table file repairs nothing. | Fixed: it counts as damage (`RocksExportTest.exportReportsADeletedTableAsDamage`) |
+| A suspended replica that reads damage halts its node. | [Fixed](../bugs/damage-read-by-a-recovery-halted-the-node.md) |
+| A damaged log keeps its space until every replica has recovered. | No bug: it may be the last copy of a commit, so the node [waits for space](../bugs/damaged-log-on-a-full-disk-stopped-the-node.md). A log larger than the free space was not run. |
+| Two drivers of a recovery store different epochs with one number. | [Fixed](../bugs/member-adopted-the-epoch-of-an-expelled-driver.md) |
+| A move back to five replicas ends early after an unreported move to three. | [Fixed](../bugs/growth-after-an-unreported-reduction-ended-early.md) |
+| A node from a third zone leaves one zone a majority while another node is dead. | Refuted by a run of the present planner: `PlacementTest.nodeOfAThirdZoneLeavesNoZoneAMajorityWhileAnotherIsDead` |
+| A moved node counts as settled before it has its lease. | [Fixed](../bugs/moved-node-was-settled-without-its-lease.md) |

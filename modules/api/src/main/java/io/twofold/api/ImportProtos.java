@@ -58,7 +58,7 @@ public final class ImportProtos {
       Proto.ImportStep.Publish.Builder builder =
           proto.setToken(publish.token()).getPublishBuilder();
       if (publish.source() != null) {
-        builder.setSource(SchemaProtos.toProto(publish.source()));
+        builder.setSource(SchemaProtos.encodeImported(publish.source()));
       }
       for (TimeRange range : publish.expiredTimes().ranges()) {
         builder.addExpiredTimesBuilder().setFromMs(range.fromMs()).setUntilMs(range.untilMs());

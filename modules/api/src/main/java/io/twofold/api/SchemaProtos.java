@@ -97,7 +97,9 @@ public final class SchemaProtos {
             .setVersion(catalog.version())
             .setNextId(catalog.nextId())
             .setFeedId(catalog.feedId());
-    catalog.importedCatalogs().forEach(imported -> proto.addImportedCatalogs(toProto(imported)));
+    catalog
+        .importedCatalogs()
+        .forEach(imported -> proto.addImportedCatalogs(encodeImported(imported)));
     catalog
         .imports()
         .listRecords()
@@ -145,6 +147,13 @@ public final class SchemaProtos {
       IndexProtos.encodeIndexes(collection.indexes(), builder::getSecondaryIndexesBuilder);
     }
     return proto.build();
+  }
+
+  static Proto.Catalog encodeImported(Catalog catalog) {
+    return toProto(catalog).toBuilder()
+        .addAllFormerDefinitions(
+            catalog.formerDefinitions().stream().map(SchemaProtos::toProto).toList())
+        .build();
   }
 
   private static Proto.Catalog.Table.Builder encodeTable(Catalog.Table table) {
@@ -311,7 +320,7 @@ public final class SchemaProtos {
             .toList(),
         null,
         proto.getExpiryPoliciesList().stream().map(ExpiryProtos::fromProto).toList(),
-        List.of());
+        proto.getFormerDefinitionsList().stream().map(SchemaProtos::fromProto).toList());
   }
 
   private static TableSchema fromProto(Proto.TableSchema proto, boolean isStored) {

@@ -2,6 +2,7 @@ package io.twofold.cli;
 
 import static io.twofold.cli.CommandRun.run;
 import static io.twofold.cli.ImportFixtures.KEY;
+import static io.twofold.cli.ImportFixtures.changeSchema;
 import static io.twofold.cli.ImportFixtures.createTable;
 import static io.twofold.cli.ImportFixtures.exportCluster;
 import static io.twofold.cli.ImportFixtures.getStatus;
@@ -11,7 +12,6 @@ import static io.twofold.cli.ImportFixtures.submit;
 import static io.twofold.model.ColumnType.INT64;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.backup.Backup;
 import io.twofold.client.TwofoldClient;
@@ -50,8 +50,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The source creates {@code stock} before {@code accounts}, so an import swaps their ids. */
 @Timeout(120)
@@ -114,9 +112,6 @@ class ImportedOutcomeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "repairs8-5: an import omits the former definitions of its export",
-      withExceptions = MultipleFailuresError.class)
   void resendWhoseColumnWasDroppedBeforeTheExportIsADuplicate() throws IOException {
     try (EmbeddedCluster cluster = startCluster(directory)) {
       run("import", "--connect", cluster.getGrpcAddress(), export).assertSuccess();
@@ -131,8 +126,52 @@ class ImportedOutcomeTest {
                       Map.of("first", Value.of(1), "secret", Value.of(2), "last", Value.of(3))))
               .join();
 
-      assertAll(() -> assertThat(resend.status()).isEqualTo(Status.COMMITTED));
+      assertThat(resend.status()).isEqualTo(Status.COMMITTED);
+      assertThat(resend.duplicate()).isTrue();
     }
+  }
+
+  /** The source has dropped {@code gone}, and has given {@code stock} a new {@code amount}. */
+  @Test
+  void formerDefinitionsOfAnExportMatchOnlyItsOwnRequests() throws IOException {
+    Operation[] readingPut = {createPut("stock"), new Operation.RowGet("stock", KEY, false)};
+    Path changedExport;
+    try (EmbeddedCluster source = startCluster(directory.resolve("source"))) {
+      createTable(source, "gone", "amount");
+      createTable(source, "stock", "amount");
+      source.commit("put-gone", createPut("gone"));
+      source.commit("put-stock", readingPut);
+      changeSchema(source, new SchemaChange.DropTable("gone"));
+      changeSchema(source, new SchemaChange.DropColumn("stock", "amount"));
+      changeSchema(
+          source, new SchemaChange.AddColumn("stock", Column.of("amount", INT64).withNullable()));
+      changedExport = exportCluster(source, directory.resolve("first"));
+    }
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("target"))) {
+      // This table has the id and the columns that gone had in the source.
+      createTable(cluster, "own", "amount");
+      cluster.commit("put-own", createPut("own"));
+      run("import", "--connect", cluster.getGrpcAddress(), changedExport).assertSuccess();
+      assertOnlyOwnRequestsMatch(cluster, readingPut);
+      changedExport = exportCluster(cluster, directory.resolve("second"));
+    }
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("next"))) {
+      run("import", "--connect", cluster.getGrpcAddress(), changedExport).assertSuccess();
+      assertOnlyOwnRequestsMatch(cluster, readingPut);
+    }
+  }
+
+  private static void assertOnlyOwnRequestsMatch(EmbeddedCluster cluster, Operation[] readingPut) {
+    assertThat(cluster.commit("put-gone", createPut("gone")).duplicate()).isTrue();
+    assertThat(cluster.commit("put-stock", readingPut).resultsOmitted()).isTrue();
+    Operation otherPut = new Operation.RowPut("gone", KEY, Map.of("amount", Value.of(-1)));
+    assertThat(
+            List.of(
+                cluster.submit("put-own", createPut("gone")),
+                cluster.submit("put-gone", createPut("own")),
+                cluster.submit("put-gone", otherPut)))
+        .map(reply -> reply.join().status())
+        .containsOnly(Status.ID_CONFLICT);
   }
 
   @Test

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param imports the imports of exports, with their locks
  * @param detachments those that run, and all finished ones, which a database must tell from drops
  * @param changedShardMap null while the cluster has its founding map; see {@link #getShardMap}
- * @param formerDefinitions see {@link FormerDefinitions}. Clients do not get them.
+ * @param formerDefinitions see {@link FormerDefinitions}. Clients get only those of imported
+ *     catalogs.
  */
 public record Catalog(
     long version,
@@ -401,32 +402,40 @@ public record Catalog(
 
   /**
    * Returns a version that lists {@code source} and its own imported catalogs, or this one. It
-   * omits the oldest imported catalogs until {@code isWithinLimit} accepts the rest.
+   * omits their former definitions, and then the oldest of them, until {@code isWithinLimit}
+   * accepts the rest.
    */
   public Catalog withImported(Catalog source, Predicate<List<Catalog>> isWithinLimit) {
     Set<Catalog> merged = new LinkedHashSet<>();
-    merged.add(source.withoutImported());
+    merged.add(source.withoutImported().withFormerDefinitions(source.formerDefinitions));
     merged.addAll(source.importedCatalogs);
     merged.addAll(importedCatalogs);
     List<Catalog> kept = new ArrayList<>(merged);
+    if (!isWithinLimit.test(kept)) {
+      kept = new ArrayList<>(kept.stream().map(FormerDefinitions::removeAll).distinct().toList());
+    }
     while (!isWithinLimit.test(kept)) {
       kept.remove(kept.size() - 1);
     }
     return importedCatalogs.containsAll(kept)
         ? this
-        : new Catalog(
-            version + 1,
-            nextId,
-            tables,
-            collections,
-            kept,
-            feedId,
-            pendingChanges,
-            imports,
-            detachments,
-            changedShardMap,
-            expiryPolicies,
-            formerDefinitions);
+        : withImportedCatalogs(kept).withVersion(version + 1);
+  }
+
+  Catalog withImportedCatalogs(List<Catalog> catalogs) {
+    return new Catalog(
+        version,
+        nextId,
+        tables,
+        collections,
+        catalogs,
+        feedId,
+        pendingChanges,
+        imports,
+        detachments,
+        changedShardMap,
+        expiryPolicies,
+        formerDefinitions);
   }
 
   public Catalog withFormerDefinitions(List<Catalog> definitions) {

@@ -2,6 +2,7 @@ package io.twofold.model;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -82,15 +83,36 @@ public final class FormerDefinitions {
     definitions.add(0, new Catalog(before.version(), before.nextId(), tables, collections));
     List<Catalog> kept = new ArrayList<>();
     long keptBytes = 0;
+    // A store's definitions must have no gap, which could hide a reused name.
+    Set<StoreName> truncatedStores = new HashSet<>();
     for (Catalog definition : definitions) {
-      int byteCount = sizeMeasurer.applyAsInt(definition);
-      if (kept.size() == MAX_CHANGE_COUNT || keptBytes + byteCount > MAX_BYTES) {
+      if (kept.size() == MAX_CHANGE_COUNT) {
         break;
       }
-      kept.add(definition);
-      keptBytes += byteCount;
+      int byteCount = sizeMeasurer.applyAsInt(definition);
+      if (keptBytes + byteCount > MAX_BYTES
+          || !Collections.disjoint(truncatedStores, definition.listStores())) {
+        truncatedStores.addAll(definition.listStores());
+      } else {
+        kept.add(definition);
+        keptBytes += byteCount;
+      }
     }
     return after.withFormerDefinitions(kept);
+  }
+
+  /** Returns {@code catalog} without former definitions, also in its imported catalogs. */
+  public static Catalog removeAll(Catalog catalog) {
+    return catalog
+        .withFormerDefinitions(List.of())
+        .withImportedCatalogs(
+            catalog.importedCatalogs().stream().map(FormerDefinitions::removeAll).toList());
+  }
+
+  /** Returns whether {@code catalog} or one of its imported catalogs has former definitions. */
+  public static boolean isUsedIn(Catalog catalog) {
+    return !catalog.formerDefinitions().isEmpty()
+        || catalog.importedCatalogs().stream().anyMatch(FormerDefinitions::isUsedIn);
   }
 
   /**

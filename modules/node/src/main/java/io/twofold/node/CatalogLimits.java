@@ -9,6 +9,7 @@ import io.twofold.model.TwofoldException;
 import java.util.Collections;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.stream.Stream;
 
 /**
  * Bounds the catalog, which travels in one message between nodes. The cluster's own schemas and the
@@ -67,7 +68,11 @@ public final class CatalogLimits {
     return catalog.withImported(
         source,
         imported ->
-            imported.stream().mapToLong(CatalogLimits::computeOwnSize).sum()
+            imported.stream()
+                    .flatMap(
+                        each -> Stream.concat(Stream.of(each), each.formerDefinitions().stream()))
+                    .mapToLong(CatalogLimits::computeOwnSize)
+                    .sum()
                 <= Limits.MAX_CATALOG_BYTES);
   }
 

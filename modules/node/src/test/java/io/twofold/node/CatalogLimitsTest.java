@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twofold.model.Catalog;
 import io.twofold.model.SchemaChange;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +35,19 @@ class CatalogLimitsTest {
     assertThat(catalog.importedCatalogs()).map(Catalog::version).containsExactly(5L, 4L, 3L);
     assertThat(CatalogLimits.addImported(catalog, createCatalog(5, 1)).version())
         .isEqualTo(catalog.version());
+  }
+
+  @Test
+  void formerDefinitionsAreEvictedBeforeAnyImportedCatalog() {
+    Catalog catalog =
+        CatalogLimits.addImported(
+            Catalog.EMPTY, createCatalog(1, 1).withFormerDefinitions(List.of(createCatalog(0, 1))));
+    assertThat(catalog.importedCatalogs().getFirst().formerDefinitions()).hasSize(1);
+
+    catalog = CatalogLimits.addImported(catalog, createCatalog(2, 2));
+
+    assertThat(catalog.importedCatalogs())
+        .containsExactly(createCatalog(2, 2), createCatalog(1, 1));
   }
 
   @Test

@@ -33,6 +33,14 @@ record FormerSchemaComparer(
 
   /** Answers {@code call}, with {@code conflict} unless it matches. Runs on the timer loop. */
   void compareCall(ClientCall call, Reply conflict) {
+    compareUnderNext(call, listFormerCatalogs(call, call.catalog).iterator(), conflict);
+  }
+
+  /** Returns the earlier definitions of the stores of {@code call} in {@code catalog}. */
+  static List<Catalog> listFormerCatalogs(ClientCall call, Catalog catalog) {
+    if (catalog.formerDefinitions().isEmpty()) {
+      return List.of();
+    }
     List<StoreName> stores =
         Requests.getOperations(call.decodeRequest()).stream()
             .map(StoreName::of)
@@ -40,15 +48,45 @@ record FormerSchemaComparer(
             .toList();
     // The comparisons of one call cost at most as much as the largest request.
     int maxCount = Math.max(1, Limits.MAX_REQUEST_BYTES / call.getEncodedRequest().length);
-    compareUnderNext(
-        call,
-        FormerDefinitions.listCatalogs(call.catalog, stores).stream().limit(maxCount).iterator(),
-        conflict);
+    return FormerDefinitions.listCatalogs(catalog, stores).stream().limit(maxCount).toList();
+  }
+
+  /**
+   * Only a bound request gets an imported outcome, so this binds the call under a former definition
+   * of any imported catalog. Its ids mean nothing here, so a match with another outcome is ignored.
+   */
+  private void compareWithImportedOutcome(ClientCall call, Reply conflict) {
+    CoordinatorRequest bound =
+        call.catalog.importedCatalogs().stream()
+            .filter(_ -> conflict.outcome() != null)
+            .flatMap(source -> listFormerCatalogs(call, source).stream())
+            .map(
+                former ->
+                    tryBind(
+                        call,
+                        former
+                            .withVersion(call.catalog.version())
+                            .withShardMap(call.catalog.changedShardMap())))
+            .filter(request -> request != null && request.id() != null)
+            .findFirst()
+            .orElse(null);
+    if (bound == null) {
+      responder.complete(call, conflict);
+      return;
+    }
+    router.deliver(
+        RoutedCall.of(
+            bound,
+            reply -> {
+              if (!tryAnswer(call, bound, reply)) {
+                responder.complete(call, conflict);
+              }
+            }));
   }
 
   private void compareUnderNext(ClientCall call, Iterator<Catalog> catalogs, Reply conflict) {
     if (!catalogs.hasNext()) {
-      responder.complete(call, conflict);
+      compareWithImportedOutcome(call, conflict);
       return;
     }
     Runnable onConflict = () -> timerLoop.execute(() -> compareUnderNext(call, catalogs, conflict));
@@ -57,7 +95,8 @@ record FormerSchemaComparer(
     if (bound == null || bound.id() == null) {
       onConflict.run();
     } else {
-      router.deliver(RoutedCall.of(bound, reply -> onReply(call, bound, reply, onConflict)));
+      router.deliver(
+          RoutedCall.of(bound, reply -> onReply(call, bound, reply, conflict, onConflict)));
     }
   }
 
@@ -70,11 +109,30 @@ record FormerSchemaComparer(
   }
 
   private void onReply(
-      ClientCall call, CoordinatorRequest sent, CoordinatorReply reply, Runnable onConflict) {
+      ClientCall call,
+      CoordinatorRequest sent,
+      CoordinatorReply reply,
+      Reply conflict,
+      Runnable onConflict) {
+    if (tryAnswer(call, sent, reply)) {
+      return;
+    }
+    if (reply.status() == Status.COMMITTED || reply.status() == Status.ABORTED) {
+      responder.complete(call, createReply(call, sent, reply));
+    } else if (reply.importedOutcome() != null) {
+      // No definition of this cluster applies to it.
+      responder.complete(call, conflict);
+    } else {
+      onConflict.run();
+    }
+  }
+
+  /** Returns true after a reply that is not final, or whose imported outcome is the call's own. */
+  private boolean tryAnswer(ClientCall call, CoordinatorRequest sent, CoordinatorReply reply) {
     if (reply.redelivery() == CoordinatorReply.Redelivery.REBIND) {
       call.isInDoubt = true;
       timerLoop.execute(() -> refresher.restartStaleCall(call, sent));
-      return;
+      return true;
     }
     Outcome imported = reply.importedOutcome();
     ImportedOutcomeMatcher.Match match =
@@ -85,14 +143,13 @@ record FormerSchemaComparer(
                     call, imported, ImportedOutcomeMatcher.listSources(imported, call.catalog));
     if (match != null) {
       responder.complete(call, createReply(call, sent, match.reply()));
-      return;
+      return true;
     }
-    switch (reply.status()) {
-      case COMMITTED, ABORTED -> responder.complete(call, createReply(call, sent, reply));
-      case RETRY, UNKNOWN ->
-          responder.refuse(call, Status.UNKNOWN, requireNonNull(reply.error()).toInDoubtError());
-      default -> onConflict.run();
+    if (reply.status() == Status.RETRY || reply.status() == Status.UNKNOWN) {
+      responder.refuse(call, Status.UNKNOWN, requireNonNull(reply.error()).toInDoubtError());
+      return true;
     }
+    return false;
   }
 
   /** Stored results are omitted, since they may have values that were dropped. */

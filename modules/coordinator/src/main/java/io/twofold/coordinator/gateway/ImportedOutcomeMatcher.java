@@ -17,12 +17,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a request with an imported outcome (R15). The outcome's fingerprint and results hold the
  * table ids and value indexes of the cluster that decided it, so the request is bound again under
- * that cluster's catalog, and under no other. Thread-safe.
+ * that cluster's catalog and its former definitions, and under no other. Thread-safe.
  */
 record ImportedOutcomeMatcher(RequestBinder binder) {
   /** The stored reply to a request, whose results are encoded under {@code source}. */
@@ -55,7 +56,7 @@ record ImportedOutcomeMatcher(RequestBinder binder) {
       }
     }
     if (matches.isEmpty()) {
-      return null;
+      return findFormerMatch(call, outcome, sources);
     }
     Match first = matches.getFirst();
     List<Operation> operations = Requests.getOperations(call.decodeRequest());
@@ -68,6 +69,31 @@ record ImportedOutcomeMatcher(RequestBinder binder) {
             .anyMatch(other -> definesIdsDifferently(other.source, first.source, operations))
         ? new Match(first.source, first.reply.withoutResults())
         : first;
+  }
+
+  /**
+   * Equal catalogs can have different pasts, so the call must match a former definition of each.
+   * Stored results are omitted, since they may have values that were dropped.
+   */
+  private @Nullable Match findFormerMatch(ClientCall call, Outcome outcome, List<Catalog> sources) {
+    if (!requireNonNull(outcome.origin()).isCatalogKnown()) {
+      return null;
+    }
+    Match match = null;
+    for (Catalog source : sources) {
+      match =
+          FormerSchemaComparer.listFormerCatalogs(call, source).stream()
+              .map(former -> compareRequest(call.openRequest(), former, call, outcome))
+              .filter(Objects::nonNull)
+              .findFirst()
+              .orElse(null);
+      if (match == null) {
+        return null;
+      }
+    }
+    return match == null || List.of().equals(match.reply.results())
+        ? match
+        : new Match(match.source, match.reply.withoutResults());
   }
 
   private @Nullable Match compareUnder(Catalog source, ClientCall call, Outcome outcome) {

@@ -3,6 +3,7 @@ package io.twofold.node.imports;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ExpiryChanges;
+import io.twofold.model.FormerDefinitions;
 import io.twofold.model.ImportDefinitions;
 import io.twofold.model.ImportLog;
 import io.twofold.model.ImportRecord;
@@ -186,7 +187,11 @@ final class ImportTransitions {
     for (SchemaChange.SetExpiry copy : ImportDefinitions.listPolicyCopies(source, sealed, record)) {
       sealed = ExpiryChanges.applyChange(sealed, copy, clock);
     }
-    return CatalogLimits.addImported(inheritLocks(sealed, token, source), source);
+    return CatalogLimits.addImported(
+        inheritLocks(sealed, token, source),
+        Feature.FORMER_DEFINITIONS.isEnabledAt(clusterVersion)
+            ? source
+            : FormerDefinitions.removeAll(source));
   }
 
   /**

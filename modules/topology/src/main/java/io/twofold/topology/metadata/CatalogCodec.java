@@ -43,7 +43,7 @@ public final class CatalogCodec {
     ShardMap shardMap = catalog.changedShardMap();
     int earlierFormat = shardMap == null ? FORMAT_VERSION : SHARD_MAP_FORMAT_VERSION;
     boolean needsClusterVersion7 =
-        !catalog.formerDefinitions().isEmpty() || IndexSortTypes.isUsedIn(catalog);
+        FormerDefinitions.isUsedIn(catalog) || IndexSortTypes.isUsedIn(catalog);
     int laterFormat =
         needsClusterVersion7 ? FORMER_DEFINITIONS_FORMAT_VERSION : VERSION_6_FORMAT_VERSION;
     boolean isLaterFormat = needsClusterVersion6(catalog) || needsClusterVersion7;

@@ -259,8 +259,10 @@ final class RequestBinder {
             ? handle.coordinatorShard() < shardMap.getShardCount(Role.COORDINATOR)
             : handle.coordinatorShard() == shardMap.locateId(id).index();
     if (!isOfThisCluster
+        && shardMap.listSplits().isEmpty()
         && router.getLeaderNodeId(Endpoint.METADATA, ShardId.METADATA) == ShardRouter.NO_LEADER) {
-      // The shard count may be what is wrong, in a file that no peer has accepted.
+      // The shard count may be what is wrong, in a file that no peer has accepted. Splits come only
+      // from the cluster, and leave the handles of their parents.
       throw new TwofoldException(
           Status.UNKNOWN,
           new TransactionError(ErrorCode.UNAVAILABLE, "this node has not heard from its cluster"));

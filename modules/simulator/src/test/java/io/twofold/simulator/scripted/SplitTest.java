@@ -15,6 +15,8 @@ import io.twofold.model.Result;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
+import io.twofold.replication.Endpoint;
+import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
 import io.twofold.transaction.ParticipantRequest;
@@ -145,6 +147,20 @@ final class SplitTest extends SplittableCluster {
     assertThat(call(createCommit(handle)).status()).isEqualTo(Status.RETRY);
     assertThat(waitFor(submit(openId, moved.increment())).status()).isEqualTo(Status.COMMITTED);
     assertThat(readCounts(kept, moved)).containsOnly(1L);
+  }
+
+  @Test
+  void commitWithTheParentsHandleIsAnsweredWhileTheMetadataShardHasNoLeader() {
+    startWithParent(StoreKind.ROWS);
+    String handle = beginWith(createIdForSplit(COORDINATOR_CHILD), moved.increment());
+    assertThat(call(createCommit(handle)).status()).isEqualTo(Status.COMMITTED);
+    splitShard(COORDINATOR);
+    network.drop(Messages.matchEndpoint(Endpoint.RAFT, ShardId.METADATA));
+    world.runFor(1_000);
+    getGateway().machine().restart(CrashMode.PROCESS_KILL);
+    world.runFor(5_000);
+
+    assertThat(call(createCommit(handle)).status()).isEqualTo(Status.COMMITTED);
   }
 
   @Test

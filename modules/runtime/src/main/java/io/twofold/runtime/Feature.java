@@ -97,6 +97,9 @@ public enum Feature {
   /** An index orders a type that is held as text by its values (R117). */
   INDEX_SORT_TYPES(7),
 
+  /** The retry of a claim of a unique value in a collection takes an ordering lock (R167). */
+  DOCUMENT_ORDERING_LOCKS(7),
+
   /** An attachment makes constraints pending until the data has been checked again. */
   CONSTRAINT_REVALIDATION(7);
 

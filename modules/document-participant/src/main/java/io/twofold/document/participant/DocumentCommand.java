@@ -32,6 +32,7 @@ sealed interface DocumentCommand
   int LOOKUP = 7;
   int LIST_PROBES = 8;
   int PROBE = 9;
+  int ORDERING_LOCK = 10;
 
   ByteKey key();
 
@@ -162,6 +163,9 @@ sealed interface DocumentCommand
   /** Requires that no other document has the values of the entry {@code key}. */
   record ValueProbe(ByteKey key) implements IndexCommand {}
 
+  /** Takes the lock on which the retried claims of the value key {@code key} queue (R167). */
+  record OrderingLock(ByteKey key) implements IndexCommand {}
+
   /**
    * A scan of an index, whose keys are those of {@link EntryKeys}.
    *
@@ -224,6 +228,7 @@ sealed interface DocumentCommand
               reader.hasRemaining() ? DocumentFilter.decode(reader) : null);
       case LIST_PROBES -> new ListProbes(key);
       case PROBE -> new ValueProbe(key);
+      case ORDERING_LOCK -> new OrderingLock(key);
       case LOOKUP -> {
         byte[] valueKey = reader.readOptional(ByteReader::readBytes);
         yield new Lookup((Scan) decode(reader), valueKey);

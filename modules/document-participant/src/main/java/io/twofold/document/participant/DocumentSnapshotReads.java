@@ -45,7 +45,10 @@ public final class DocumentSnapshotReads {
                       read, DocumentCommand.project(text, read.path()), collectionNames, mapping));
       case DocumentCommand.VersionCheck _ ->
           throw new DecodingException("a snapshot has no document versions");
-      case RuleWrite _, DocumentCommand.ListProbes _, DocumentCommand.ValueProbe _ ->
+      case RuleWrite _,
+          DocumentCommand.ListProbes _,
+          DocumentCommand.ValueProbe _,
+          DocumentCommand.OrderingLock _ ->
           throw new DecodingException("a snapshot cannot be written");
       case DocumentCommand.Lookup(DocumentCommand.Scan scan, _) ->
           new SnapshotLookup(scan, getIndex(catalog, scan.key().bytes()), mapping).readState();

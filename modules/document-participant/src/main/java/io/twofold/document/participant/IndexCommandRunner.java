@@ -33,6 +33,10 @@ final class IndexCommandRunner {
     if (index == null) {
       branch.refuse(
           new TransactionError(ErrorCode.LOCK_LOST, "an index of the transaction was dropped"));
+    } else if (command instanceof DocumentCommand.OrderingLock(ByteKey valueKey)) {
+      if (participant.indexLocks().lockClaimOrder(branch, valueKey)) {
+        commands.completeCommand(branch, CommandResults.EMPTY);
+      }
     } else if (command instanceof DocumentCommand.Lookup lookup) {
       new LookupExecution(
               branch,

@@ -21,6 +21,9 @@ final class IndexLocks {
   /** Follows the marker in the key of a range lock, and is no keyspace. */
   private static final int RANGE_MARKER = 0xFF;
 
+  /** Likewise for the key of an ordering lock. */
+  private static final int ORDERING_MARKER = 0xFE;
+
   private final LockTable lockTable;
 
   /** Apart from those of documents, so that a write without new entries does not search them. */
@@ -36,8 +39,9 @@ final class IndexLocks {
   }
 
   static int decodeCollectionId(byte[] lockKey) {
-    // In a range lock's key, the index's prefix follows the marker.
-    int offset = Byte.toUnsignedInt(lockKey[1]) == RANGE_MARKER ? 2 : 1;
+    // In the key of a range lock or an ordering lock, the index's prefix follows that marker.
+    int marker = Byte.toUnsignedInt(lockKey[1]);
+    int offset = marker == RANGE_MARKER || marker == ORDERING_MARKER ? 2 : 1;
     return EntryKeys.decodeCollectionId(Arrays.copyOfRange(lockKey, offset, lockKey.length));
   }
 
@@ -54,6 +58,17 @@ final class IndexLocks {
     return lockTable.acquire(writer, valueLockKey, LockMode.INTENTION, writer) != null
         && scannedRanges.lockForWrite(writer, entryLockKey, writer)
         && lockTable.acquire(writer, entryLockKey, LockMode.EXCLUSIVE, writer) != null;
+  }
+
+  /** Is like {@link #lockNewEntry} for a lock that only other claims of the value take (R167). */
+  boolean lockClaimOrder(DocumentBranch claimant, ByteKey valueKey) {
+    byte[] lockKey =
+        new ByteWriter()
+            .writeByte(MARKER)
+            .writeByte(ORDERING_MARKER)
+            .writeRaw(valueKey.bytes())
+            .toByteArray();
+    return lockTable.acquire(claimant, lockKey, LockMode.EXCLUSIVE, claimant) != null;
   }
 
   /** As {@link ScannedRanges#add}, for the entries from {@code fromKey} up to {@code toKey}. */

@@ -12,6 +12,7 @@ import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Feature;
 import io.twofold.transaction.BoundOperation;
 import io.twofold.transaction.CommandCursor;
 import io.twofold.transaction.Probe;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class UniqueProbes {
   /** The command that a shard answers with the report of its {@link Probe}s. */
   private static final byte[] LIST_COMMAND =
-      new ByteWriter().writeByte(DocumentCommand.LIST_PROBES).writeBytes(new byte[0]).toByteArray();
+      encodeCommand(DocumentCommand.LIST_PROBES, new byte[0]);
 
   /** The owner's entry and one other. Further pages follow if those are obsolete. */
   private static final int PAGE_ENTRY_COUNT = 2;
@@ -61,21 +62,33 @@ final class UniqueProbes {
   static byte[] encodeReport(DocumentBranch branch) {
     IndexDirectory directory = branch.participant.entryWriter().getDirectory();
     Map<ByteKey, Integer> operationIndexes = mapLastWrites(branch);
+    boolean hasOrderingLocks =
+        Feature.DOCUMENT_ORDERING_LOCKS.isEnabledAt(branch.participant.loop().getClusterVersion());
     List<Probe> probes = new ArrayList<>();
+    Probe orderingLock = null;
     for (DocumentHold hold : branch.listDocuments()) {
       hold.probedEntries = listClaims(hold.indexUpdate, directory);
       for (ByteKey entryKey : hold.probedEntries) {
+        int operationIndex = operationIndexes.getOrDefault(hold.key, TransactionError.NO_OPERATION);
         probes.add(
             new Probe(
-                operationIndexes.getOrDefault(hold.key, TransactionError.NO_OPERATION),
-                null,
-                new ByteWriter()
-                    .writeByte(DocumentCommand.PROBE)
-                    .writeBytes(entryKey.bytes())
-                    .toByteArray()));
+                operationIndex, null, encodeCommand(DocumentCommand.PROBE, entryKey.bytes())));
+        if (orderingLock == null) {
+          byte[] valueKey = EntryKeys.getValueKey(entryKey.bytes());
+          orderingLock =
+              new Probe(
+                  operationIndex, valueKey, encodeCommand(DocumentCommand.ORDERING_LOCK, valueKey));
+        }
       }
     }
-    return Probe.encodeReport(directory.getCatalog().version(), probes);
+    long catalogVersion = directory.getCatalog().version();
+    return hasOrderingLocks
+        ? Probe.encodeReport(catalogVersion, probes, orderingLock)
+        : Probe.encodeReport(catalogVersion, probes);
+  }
+
+  private static byte[] encodeCommand(int type, byte[] key) {
+    return new ByteWriter().writeByte(type).writeBytes(key).toByteArray();
   }
 
   /** Returns whether {@code update} claims a unique value for which no probe was listed. */

@@ -5,6 +5,7 @@ import static io.twofold.simulator.scripted.StoreKind.COLLECTION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Unique indexes on document paths (R186). */
 final class UniqueDocumentIndexTest extends IndexedCollectionCluster {
+  private static final int CLAIM_COUNT = 32;
   private static final SchemaChange UNIQUE =
       new SchemaChange.AddCollectionIndex(COLLECTION, INDEX, List.of(PATH), true);
 
@@ -58,11 +60,15 @@ final class UniqueDocumentIndexTest extends IndexedCollectionCluster {
     cluster.changeSchema(UNIQUE);
 
     List<CompletableFuture<Reply>> claims =
-        IntStream.range(0, 16).mapToObj(id -> submit(createId(), putTrip("t" + id, 1))).toList();
+        IntStream.range(0, CLAIM_COUNT)
+            .mapToObj(id -> submit(createId(), putTrip("t" + id, 1)))
+            .toList();
 
     assertThat(claims.stream().map(claim -> waitFor(claim).status()))
         .containsOnly(Status.COMMITTED, Status.ABORTED)
         .containsOnlyOnce(Status.COMMITTED);
+    MeterRegistry meters = getLeader(COORDINATOR).machine().runtime().meters();
+    assertThat(meters.counter("twofold.coordinator.retries").count()).isLessThan(2 * CLAIM_COUNT);
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,16 +96,15 @@ public final class ScannedRanges {
    */
   public byte[] add(
       Branch scanner, ByteWriter lockKey, byte[] fromKey, byte[] toKey, Range coarseRange) {
-    lockKey.writeBytes(fromKey).writeBytes(toKey);
-    LockToken.encode(scanner.getLockToken(), lockKey);
-    Range range = new Range(fromKey, toKey, lockKey.toByteArray());
+    byte[] prefix = lockKey.toByteArray();
+    Range range = createRange(scanner, prefix, fromKey, toKey);
     if (lockTable.isLocked(range.lockKey)) {
       // The scanner has read this range before.
       return range.lockKey;
     }
     List<Entry> overlapping = listOpenEntries(fromKey, toKey);
     if (overlapping.size() >= loop.getLimit(MAX_RANGE_COUNT)) {
-      return joinCommonRange(scanner, range, overlapping, coarseRange);
+      return joinCommonRange(scanner, prefix, range, overlapping, coarseRange);
     }
     for (Branch branch : branches) {
       if (!branch.equals(scanner)
@@ -117,30 +117,50 @@ public final class ScannedRanges {
     return range.lockKey;
   }
 
+  private static Range createRange(Branch scanner, byte[] prefix, byte[] fromKey, byte[] toKey) {
+    ByteWriter lockKey = new ByteWriter().writeRaw(prefix).writeBytes(fromKey).writeBytes(toKey);
+    LockToken.encode(scanner.getLockToken(), lockKey);
+    return new Range(fromKey, toKey, lockKey.toByteArray());
+  }
+
   /**
-   * Returns the lock key of a common range that encloses {@code range}, the latest if several do.
+   * Returns the lock key of the latest common range that encloses {@code range}, and that the
+   * writers which go first hold. Otherwise it adds one: {@code range}, past the limit the table's,
+   * and the table's bounds under a new key if the writers lack that.
    */
   private byte[] joinCommonRange(
-      Branch scanner, Range range, List<Entry> overlapping, Range coarseRange) {
+      Branch scanner, byte[] prefix, Range range, List<Entry> overlapping, Range coarseRange) {
+    List<? extends Branch> queuedWriters =
+        branches.stream()
+            .filter(branch -> !branch.equals(scanner) && isQueuedFor(branch, scanner, range, overlapping))
+            .toList();
+    Predicate<Range> isHeldByWriters =
+        common -> queuedWriters.stream().allMatch(writer -> lockTable.findHold(writer, common.lockKey) != null);
     int commonCount = 0;
     for (Entry entry : overlapping.reversed()) {
       if (entry.scanner == null && !Arrays.equals(entry.range.lockKey, coarseRange.lockKey)) {
-        if (entry.range.encloses(range)) {
+        if (entry.range.encloses(range) && isHeldByWriters.test(entry.range)) {
           return entry.range.lockKey;
         }
         commonCount++;
       }
     }
-    boolean isCoarse =
-        commonCount >= loop.getLimit(MAX_COMMON_RANGE_COUNT)
-            || !Feature.COMMON_RANGES.isEnabledAt(loop.getClusterVersion());
-    Range common = isCoarse ? coarseRange : range;
+    int maxCount =
+        Feature.COMMON_RANGES.isEnabledAt(loop.getClusterVersion())
+            ? loop.getLimit(MAX_COMMON_RANGE_COUNT)
+            : 0;
+    Range common = coarseRange;
+    if (commonCount < maxCount) {
+      common = range;
+    } else if (commonCount < 2 * maxCount
+        && lockTable.isLocked(coarseRange.lockKey)
+        && !isHeldByWriters.test(coarseRange)) {
+      common = createRange(scanner, prefix, coarseRange.fromKey, coarseRange.toKey);
+    }
     if (!lockTable.isLocked(common.lockKey)) {
       addCoarse(common);
-      for (Branch branch : branches) {
-        if (!branch.equals(scanner) && isQueuedFor(branch, scanner, range, overlapping)) {
-          grantIntention(branch, common);
-        }
+      for (Branch writer : queuedWriters) {
+        grantIntention(writer, common);
       }
     }
     return common.lockKey;

@@ -78,13 +78,39 @@ final class ManyScansTest extends ScriptedCluster {
     assertThat(write).isCompletedWithValueMatching(Reply::isCommitted);
   }
 
+  /** At the limit of 1, the scan of the high keys makes the scans of the table lock the table. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 256})
+  void writerThatAwaitsACommonRangePrecedesTheScansThatWouldJoinIt(int maxCommonCount) {
+    startCluster(StoreKind.ROWS);
+    Map<InternalLimit, Integer> limits =
+        Map.of(ScannedRanges.MAX_RANGE_COUNT, 0, ScannedRanges.MAX_COMMON_RANGE_COUNT, maxCommonCount);
+    world.setLimits(limit -> limits.getOrDefault(limit, limit.defaultValue()));
+    beginWith(createId(), createScanOfHighKeys());
+    String earlierScanner = beginWith(createId(), Tally.scanTable());
+    CompletableFuture<Reply> write = submit(ID, first.increment());
+    world.runFor(100);
+
+    String laterScanner = call(new Request.Begin(createId(), LONG_TIMEOUT_MS, null)).handle();
+    CompletableFuture<Reply> scan = submit(createStep(laterScanner, 1, Tally.scanTable()));
+    world.runFor(50);
+    call(new Request.Rollback(earlierScanner));
+    world.runFor(50);
+
+    assertThat(write).isCompletedWithValueMatching(Reply::isCommitted);
+    assertThat(scan).isCompletedWithValueMatching(reply -> reply.status() == Status.ACTIVE);
+  }
+
   private Status writeBesideOpenScans(int scanCount) {
     startCluster(StoreKind.ROWS);
-    Map<String, Value> from = Map.of("key", Value.of(1_000_000));
-    Operation scan = new Operation.RowScan(StoreKind.TABLE, Map.of(), from, Map.of(), 1, null);
     for (int index = 0; index < scanCount; index++) {
-      beginWith(createId(), scan);
+      beginWith(createId(), createScanOfHighKeys());
     }
     return call(createOneShot(ID, SHORT_TIMEOUT_MS, first.increment())).status();
+  }
+
+  private static Operation createScanOfHighKeys() {
+    Map<String, Value> from = Map.of("key", Value.of(1_000_000));
+    return new Operation.RowScan(StoreKind.TABLE, Map.of(), from, Map.of(), 1, null);
   }
 }

@@ -150,17 +150,17 @@ class ConstraintCommandsTest {
       assertThat(findErrorCode(copy, "duplicate", putTrip("b", 1)))
           .isEqualTo(ErrorCode.ALREADY_EXISTS);
     }
-    // As in an export whose data was edited.
-    editCatalog(
-        export,
-        catalog ->
-            IndexChanges.changePhase(catalog, "drivers", "by_licence", TableIndexes.Phase.VALID));
+    // As in an export whose data was edited, and in one with another program's accepted rows.
+    for (var phase : List.of(TableIndexes.Phase.VALID, TableIndexes.Phase.REVALIDATING)) {
+      editCatalog(
+          export, catalog -> IndexChanges.changePhase(catalog, "drivers", "by_licence", phase));
 
-    try (SingleNodeCluster copy = startCluster("second-copy")) {
-      runOn(copy, "import " + export).assertFailure("index by_licence of table drivers");
+      try (SingleNodeCluster copy = startCluster("copy-" + phase)) {
+        runOn(copy, "import " + export).assertFailure("index by_licence of table drivers");
 
-      assertThat(findErrorCode(copy, "duplicate", putTrip("b", 1)))
-          .isEqualTo(ErrorCode.ALREADY_EXISTS);
+        assertThat(findErrorCode(copy, "duplicate", putTrip("b", 1)))
+            .isEqualTo(ErrorCode.ALREADY_EXISTS);
+      }
     }
   }
 

@@ -185,6 +185,25 @@ class DatabaseExportImportTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
+      value = {"NA,Namibia,15 | code", "FR,NA,20 | country", "FR,France,NA | tax"})
+  void nullMarkInANotNullColumnIsRefused(String line, String column) throws IOException {
+    name += "_countries";
+    List<Column> columns =
+        List.of(
+            Column.of("code", ColumnType.STRING),
+            Column.of("country", ColumnType.STRING),
+            Column.of("tax", ColumnType.INT64).withDefault(Value.of(19)));
+    cluster.client.createTable(new TableSchema(name, List.of("code"), List.of(), columns));
+
+    runImport("--table", writeLines("a.csv", "code,country,tax/" + line), "--null=NA")
+        .assertFailure("line 2", "column " + column + " cannot be null");
+
+    assertThat(scanTable()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
       textBlock =
           """
           a.csv  | --json          | id,name/1,a/2,\\N/3,b       | line 3: \\N may mean null

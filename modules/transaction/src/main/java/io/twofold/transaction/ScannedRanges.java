@@ -132,10 +132,14 @@ public final class ScannedRanges {
       Branch scanner, byte[] prefix, Range range, List<Entry> overlapping, Range coarseRange) {
     List<? extends Branch> queuedWriters =
         branches.stream()
-            .filter(branch -> !branch.equals(scanner) && isQueuedFor(branch, scanner, range, overlapping))
+            .filter(
+                branch ->
+                    !branch.equals(scanner) && isQueuedFor(branch, scanner, range, overlapping))
             .toList();
     Predicate<Range> isHeldByWriters =
-        common -> queuedWriters.stream().allMatch(writer -> lockTable.findHold(writer, common.lockKey) != null);
+        common ->
+            queuedWriters.stream()
+                .allMatch(writer -> lockTable.findHold(writer, common.lockKey) != null);
     int commonCount = 0;
     for (Entry entry : overlapping.reversed()) {
       if (entry.scanner == null && !Arrays.equals(entry.range.lockKey, coarseRange.lockKey)) {

@@ -142,6 +142,10 @@ final class CsvRowParser implements RecordParser {
   }
 
   private @Nullable Value parseField(Column column, @Nullable String field) {
+    if (field == null && !format.getNullString().isEmpty()) {
+      // Only an empty field stands for a default.
+      return Value.NULL;
+    }
     hasEmptyFieldForNull |= field == null && column.nullable();
     if (dialect.nullText() == null && PostgresTextParser.NULL_MARK.equals(field)) {
       noteNullMark(column);

@@ -9,6 +9,7 @@ import io.twofold.model.ImportStep;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.StoreName;
 import io.twofold.model.TableIndexes;
+import io.twofold.model.TableIndexes.Phase;
 import io.twofold.model.TwofoldException;
 import io.twofold.node.imports.ExportFeatures;
 import io.twofold.replication.FeatureGate;
@@ -101,7 +102,7 @@ record IndexImport(TwofoldClient client, Catalog source, int clusterVersion) {
           throw e;
         }
         String failure = definition.describe() + " was not added: " + e.getError().message();
-        if (definition.index.isPending()) {
+        if (definition.index.isPending() && definition.index.phase() != Phase.REVALIDATING) {
           // The source cluster had not acknowledged it, and would have undone it too.
           System.err.println("The pending " + failure);
         } else {

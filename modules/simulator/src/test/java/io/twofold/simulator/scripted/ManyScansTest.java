@@ -84,7 +84,8 @@ final class ManyScansTest extends ScriptedCluster {
   void writerThatAwaitsACommonRangePrecedesTheScansThatWouldJoinIt(int maxCommonCount) {
     startCluster(StoreKind.ROWS);
     Map<InternalLimit, Integer> limits =
-        Map.of(ScannedRanges.MAX_RANGE_COUNT, 0, ScannedRanges.MAX_COMMON_RANGE_COUNT, maxCommonCount);
+        Map.of(
+            ScannedRanges.MAX_RANGE_COUNT, 0, ScannedRanges.MAX_COMMON_RANGE_COUNT, maxCommonCount);
     world.setLimits(limit -> limits.getOrDefault(limit, limit.defaultValue()));
     beginWith(createId(), createScanOfHighKeys());
     String earlierScanner = beginWith(createId(), Tally.scanTable());

@@ -5,6 +5,7 @@ import static java.util.function.Predicate.not;
 import com.google.protobuf.MessageLite;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
@@ -25,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes unary calls to the node that answered last, and fails over to the others. Thread-safe. */
@@ -37,6 +39,9 @@ final class UnaryCaller {
 
   /** Half of a backup's lease, so that a renewal fails over before the lease ends. */
   private static final Duration TRANSFER_FIRST_TRY_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A try whose connection is not ready after this long connects to all other nodes too. */
+  private static final Duration MAX_PROBE_DELAY = Duration.ofMillis(500);
 
   private static final int TRANSFER_TRY_COUNT = 5;
   private static final int SILENT_TRY_COUNT = 3;
@@ -118,7 +123,11 @@ final class UnaryCaller {
     openChannels.forEach(ManagedChannel::shutdownNow);
   }
 
-  private record Target(String address, ManagedChannel channel) {}
+  private record Target(String address, ManagedChannel channel) {
+    boolean isReady() {
+      return channel.getState(false) == ConnectivityState.READY;
+    }
+  }
 
   private synchronized @Nullable Target chooseTarget() {
     if (isClosed) {
@@ -150,6 +159,38 @@ final class UnaryCaller {
     int currentIndex = advertisedAddresses.indexOf(currentAddress);
     advertisedIndex = (currentIndex < 0 ? advertisedIndex : currentIndex) + 1;
     return advertisedAddresses.get(Math.floorMod(advertisedIndex, advertisedAddresses.size()));
+  }
+
+  private synchronized List<String> listOtherAddresses(Target target) {
+    return Stream.concat(advertisedAddresses.stream(), options.addresses().stream())
+        .distinct()
+        .filter(not(target.address::equals))
+        .toList();
+  }
+
+  /**
+   * Cancels {@code call} in favor of another node that connects before {@code target} does. Silent
+   * nodes would otherwise each use up a try's timeout. The caller cancels {@code readyAddress}
+   * after the try.
+   */
+  private void scheduleConnectionProbe(
+      Target target, ClientCall<?, ?> call, CompletableFuture<String> readyAddress) {
+    readyAddress.thenAccept(
+        address -> {
+          if (!target.isReady()) {
+            setCurrentAddress(address);
+            call.cancel("the node has not accepted a connection", null);
+          }
+        });
+    loop.schedule(
+        () -> {
+          if (!readyAddress.isDone() && !target.isReady()) {
+            new ConnectionProbe(loop, options)
+                .findReadyAddress(listOtherAddresses(target), readyAddress);
+          }
+        },
+        Math.min(MAX_PROBE_DELAY.toNanos(), options.timeout().toNanos() / 4),
+        TimeUnit.NANOSECONDS);
   }
 
   private synchronized int countAddresses() {
@@ -228,6 +269,7 @@ final class UnaryCaller {
           remainingTransferTryCount > 0
               ? silenceDetector.watchCall(grpcCall, requestBytes, target.channel, target.address)
               : CompletableFuture.allOf();
+      CompletableFuture<String> probe = new CompletableFuture<>();
       ClientCalls.asyncUnaryCall(
           grpcCall,
           request,
@@ -240,14 +282,19 @@ final class UnaryCaller {
             @Override
             public void onError(Throwable failure) {
               watch.cancel(false);
+              probe.cancel(false);
               retryOrFail(target, failure);
             }
 
             @Override
             public void onCompleted() {
               watch.cancel(false);
+              probe.cancel(false);
             }
           });
+      if (!isSentOnce(method) && !target.isReady()) {
+        scheduleConnectionProbe(target, grpcCall, probe);
+      }
     }
 
     /**

@@ -17,11 +17,14 @@ import io.twofold.model.Request;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -127,6 +130,27 @@ class ClientFailoverTest {
         proxy.pause();
         assertThat(client.transact("id", WRITE).status()).isEqualTo(Status.COMMITTED);
         assertThat(cluster.received).extracting(StubCluster.Received::nodeIndex).containsExactly(1);
+      }
+    }
+  }
+
+  /** The kernel accepts connections for a socket that nothing serves, as for a paused process. */
+  @Test
+  void connectsAlthoughTheFirstAddressesAreSilent() throws IOException {
+    try (ServerSocket firstNode = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        ServerSocket secondNode = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        ServerSocket thirdNode = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      List<String> addresses =
+          Stream.of(
+                  firstNode.getLocalPort(),
+                  secondNode.getLocalPort(),
+                  thirdNode.getLocalPort(),
+                  cluster.servers.get(0).getGrpcPort())
+              .map(port -> "127.0.0.1:" + port)
+              .toList();
+
+      try (TwofoldClient client = TwofoldClient.connect(addresses)) {
+        assertThat(client.transact("id", WRITE).status()).isEqualTo(Status.COMMITTED);
       }
     }
   }

@@ -85,8 +85,8 @@ A review of release 0.6.0 listed the faults that its manual and journal already 
 | 4.11 | An import of 0.4.0 cannot resume | [Fixed](bugs/partly-locked-import-could-not-resume.md) |
 | 4.12 | `set-bounds` failed beside a repeated creation | [Fixed](bugs/concurrent-schema-changes-failed.md) |
 | 4.13 | An attachment blocked a new table | [Fixed](bugs/attachment-blocked-a-new-table.md), also [across clusters](bugs/attachment-blocked-another-clusters-change.md) |
-| 4.14 | An acceptance is reset | [Fixed](bugs/immediate-acceptance-of-a-mongodb-repair-is-reset.md) after an update. Open after a delete, which may be a further loss. |
-| 4.15 | A `$symbol` is refused; one operator with `WHEN OTHERS` refuses all triggers | The first is open. The second is no bug: a node of 0.6.0 would discard that trigger's write during an upgrade, and the manual lists the refusal. |
+| 4.14 | An acceptance is reset | [Fixed](bugs/immediate-acceptance-of-a-mongodb-repair-is-reset.md) after an update. No bug after an unreported delete: the reset loses nothing, and makes `status` name that delete before it is accepted. The manual says to wait two seconds. |
+| 4.15 | A `$symbol` is refused; one operator with `WHEN OTHERS` refuses all triggers | The first is [fixed](bugs/symbol-was-refused-outside-a-partial-index.md). The second is no bug: a node of 0.6.0 would discard that trigger's write during an upgrade, and the manual lists the refusal. |
 | 4.16 | Backups fail, and a restore omits definitions | The failures are [narrowed](bugs/backup-failed-on-a-delay-that-would-pass.md), and open. The commands now [name the omissions](bugs/restore-and-import-omitted-checks-silently.md). |
 | 4.17 | A failover stalls for seconds | Open |
 | 4.18 | The archive's alert reset; HTTP omits column traits; tracing has another log format | The alert is [fixed](bugs/diverged-archive-had-no-lag.md). The others are unchanged, and break no promise. |

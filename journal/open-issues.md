@@ -13,6 +13,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | Most replicas start on old images, and a lost commit reaches its other voter only after that has answered them. | [`history6-1`](bugs/old-images-were-read-beside-a-shard-that-they-had-not-heard.md) | `LateAnswerTest.oldImagesServeNoHalfTransactionWhoseCommitReachesTheOtherVoterLater` |
 | MongoDB returns to a state from before a detachment or a split, or a former primary without `pg_walfile_name()` starts again. | [Standbys](standby-replay.md), [`transfer6-12`](bugs/state-before-an-attachment-stopped-every-collection.md) | None: the stop is the safe result, since the shard lacks some of those changes |
 | A Java client or command of 0.3.0 or earlier is used. | [Row 1.12](documented-limits.md#1-lost-data-and-wrong-answers) | None: the faults are inside those released clients |
+| An expression replaces a MongoDB `long` past 32 bits with a result that fits 32 bits. | [Types of results](bugs/result-of-large-longs-became-an-int.md) | `MongoAttachmentTest.largeLongThatAnExpressionMakesSmallStaysALong` |
 | A table that was attached before cluster version 7 has a user's type that is no enum. | [Equality of text](bugs/equal-values-differed-as-text.md) | `TextHeldEqualityTest.rangeOfAnEarlierAttachmentIsNotComparedAsText` |
 | An index has a type without a sort key after a lookup's `key`. | [`transfer6-18`](bugs/lookup-ordered-a-later-number-as-text.md) | `IndexSortTypeTest.lookupOrdersALaterArrayByItsValue` |
 
@@ -23,7 +24,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | Interactive transactions take exclusive locks on a few keys faster than the locks change hands. | Entry 6 | `HotKeyOverloadTest.transactionsThatCommitAboveTheCapacityTakeUnderASecond`. It shows the latency, not the fall of throughput on busy cores |
 | Several holders go idle on a row, one after another, while a conflicting request waits for it, and at least half of the row's recent interactive transactions are that slow. | `recheck-tools-4` | `LockTableTest.successiveIdleAddersDelayNoOtherAdder` |
 | One transaction writes several hundred thousand documents while other programs take the nodes' cores. | `stress-5` | None: it needs long pauses of the garbage collector, which a test cannot schedule |
-| A shard deletes 48,000 documents while a transaction that has only read an absent one is open. | [Absent documents](bugs/absent-documents-made-no-progress.md) | `AbsentDocumentsTest.deletionsOfOtherDocumentsFailNoReadOfAnAbsentOne` |
+| With `document_participant_placement: coordinator`, a shard deletes 48,000 documents while a transaction that has only read an absent one is open. | [Absent documents](bugs/deletions-failed-a-read-of-an-absent-document.md) | `AbsentDocumentsTest.deletionsFailNoReadOfAnAbsentDocumentAtACoordinator` |
 | A standby is promoted that was disconnected during an attachment, or before that has replied. | [Lagging standbys](bugs/attachment-ignored-lagging-standbys.md) | `DetachTableTest.standbyThatLacksAnAttachedTableGetsNoEmptyOne` asserts the stop, since the lost rows make it the safe result |
 | A replay meets a rejected row of a table that is being detached, or that a split has moved. | [`tables7-3`](bugs/replay-stopped-on-a-rejected-row.md) | `RejectedFlushTest.rowThatAPromotedStandbyRejectsDuringADetachmentHoldsBackOnlyItsTable`. It shows only the detachment |
 | Thousands of index lookups a second run on a hundred shards. | [Indexes](indexes.md#the-fan-out) | None: the simulator does not model CPU time, and on real processes the result depends on the machine |
@@ -43,5 +44,3 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A MongoDB document of megabytes gets dozens of writes a second that need its body: `set`, `unset`, or appends that are rejected. | `recheck-locks-4` | `RejectedEditTest.rejectionsAroundACommittedAppendLoadTheBodyOnce` |
 | MongoDB suddenly has a small fraction of the capacity that the load needs. | [An overloaded database](database-overload.md) | None: the slow drain of the backlog is R190, and the simulator does not model the cost of idle shards |
 | Snapshots are requested while PostgreSQL takes seconds to accept a connection. | `connectors4-3` | `ExternalRowStoreTest.viewThatWaitsForItsSnapshotDelaysNoFlushForSeconds` |
-| A document that a partial MongoDB index with a collation omits has a `$symbol` in the indexed field. | `recheck-mongodb-2` | `DeferredWritesTest.documentThatAPartialIndexOmitsMayHaveASymbol` |
-| A stopped MongoDB collection is accepted within a second of a delete of a document that is not among the last 1,000 that caused the stop. | [`recheck-mongodb-3`](bugs/immediate-acceptance-of-a-mongodb-repair-is-reset.md) | None: `DeferredWritesTest.acceptanceDoesNotCoverAnUnreportedDeleteOfAnotherDocument` requires this stop |

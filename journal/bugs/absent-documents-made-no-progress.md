@@ -13,7 +13,6 @@ The first form of this fix repeated without a limit, and a simulated run spun on
 
 **Tests.** `AbsentDocumentsTest.deletionsOfOtherDocumentsFailNoInsertion`, `prepareOfAnInsertionEndsAfterItsCollectionIsDropped`. The restore checks' transfers name three absent documents again.
 
-**Open.** A transaction that only reads an absent document still gets LOCK_LOST then. Accepting "absent again" is unsound without an intent: the document may have existed in between, at the only time at which the other reads held.
-`deletionsOfOtherDocumentsFailNoReadOfAnAbsentOne` shows it, and is expected to fail.
+**Later.** A transaction that only reads an absent document got [another fix](deletions-failed-a-read-of-an-absent-document.md). Accepting "absent again" is unsound without an intent: the document may have existed in between, at the only time at which the other reads held.
 
 **Cost.** One more compare-and-set in that case.

@@ -15,4 +15,4 @@
 
 **What failed.** Exempting the documents that a partial index omits [let a delete end `mongod`](delete-of-an-omitted-document-ended-mongod.md), so that is undone.
 
-**Left.** Such a document cannot have a `$symbol` in a field of a collated index, although MongoDB would accept it. `documentThatAPartialIndexOmitsMayHaveASymbol` is expected to fail.
+**Later.** Such a document [may have a `$symbol`](symbol-was-refused-outside-a-partial-index.md) in a field of a collated index.

@@ -18,3 +18,4 @@ any acceptance has followed the writes, and is kept. `time` and `pendingShards` 
 **Second fix.** An acceptance also covers every earlier update and replacement. Those need `bypassDocumentValidation`, as an insert does, so they are an operator's. `acceptanceImmediatelyAfterAnUpdateOfAnotherDocumentResumesTheCollection` is no longer expected to fail.
 
 **Left.** A delete of a document that no foreign write had touched or that is not among those 1,000, or a write whose snapshot has expired, needs a new acceptance. Any program can delete, the change stream does not tell a repair from further damage, and keeping the acceptance would hide a loss that `status` has never named.
+This is no bug: the collection stays stopped, its unflushed commits stay in the log, and a second acceptance resumes it.

@@ -1,6 +1,7 @@
 package io.twofold.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.mongodb.MongoWriteException;
 import com.mongodb.client.MongoClient;
@@ -41,6 +42,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Ordinary MongoDB collections are attached, written and detached (R192 to R194). */
 @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
@@ -262,6 +265,22 @@ final class MongoAttachmentTest {
                 """
                 {_id: 'a', padded: {$numberDecimal: '12.870'}, wrapped: {$numberDecimal: '12.71'},
                  binary: 12.71, wide: {$numberLong: '7'}, whole: 13.0}"""));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a long past 32 bits is read back plain, so its result must be plain too",
+      withExceptions = MultipleFailuresError.class)
+  void largeLongThatAnExpressionMakesSmallStaysALong() {
+    documents.insertOne(BsonDocument.parse("{_id: 'a', v: {$numberLong: '5000000005'}}"));
+    runCollectionCommand("attach", "c").assertSuccess();
+
+    String difference = "document.v - 5000000000";
+    submit(new Operation.DocumentExpressionSet("c", "a", "/v", difference, false, Map.of(), null));
+    runCollectionCommand("detach", "c").assertSuccess();
+
+    assertThat(documents.find().first().getNumber("v").longValue()).isEqualTo(5);
+    assertAll(() -> assertThat(documents.find().first().get("v")).isEqualTo(new BsonInt64(5)));
   }
 
   private void assertExportKeepsDocuments(Path directory, BsonDocument... expected) {

@@ -125,7 +125,7 @@ record IndexDefinition(BsonDocument description) {
   }
 
   boolean hasDryRunFilterOnId() {
-    return needsDryRuns() && listFilterPaths().contains(RecordFormat.ID);
+    return (needsDryRuns() || hasCollation()) && listFilterPaths().contains(RecordFormat.ID);
   }
 
   /** Returns the name with which an object at any depth chooses its language, or null. */

@@ -27,7 +27,18 @@ record IndexRestrictions(List<Index> indexes, StructureRules structure) {
   /** A smaller body is within {@link #MAX_PATH_BYTES}, since each value takes at least 3 bytes. */
   private static final int MIN_MEASURED_SIZE = 16 << 10;
 
-  record Index(String name, IndexCoverage coverage, boolean isWildcard, boolean hasCollation) {}
+  /** {@code filterPaths} is empty unless the index is partial. */
+  record Index(
+      String name,
+      IndexCoverage coverage,
+      boolean isWildcard,
+      boolean hasCollation,
+      List<String> filterPaths) {
+    /** A symbol is valid in a document that the filter omits, which only the server can tell. */
+    boolean mayOmitSymbol() {
+      return hasCollation && !filterPaths.isEmpty();
+    }
+  }
 
   static IndexRestrictions read(MongoConnection connection, ManagedCollection collection) {
     List<Index> indexes = new ArrayList<>();
@@ -41,7 +52,8 @@ record IndexRestrictions(List<Index> indexes, StructureRules structure) {
                     path,
                     index.description().getDocument("wildcardProjection", new BsonDocument())),
                 path.endsWith(IndexCoverage.WILDCARD),
-                index.hasCollation()));
+                index.hasCollation(),
+                index.listFilterPaths()));
       }
     }
     indexes.removeIf(index -> !index.isWildcard && !index.hasCollation);
@@ -68,9 +80,32 @@ record IndexRestrictions(List<Index> indexes, StructureRules structure) {
     structure.requireBoundedKeys((MongoPatch.Replacement) patch);
     if (!indexes.isEmpty()) {
       RawBsonDocument fields = new RawBsonDocument(((MongoPatch.Replacement) patch).fields());
-      indexes.forEach(index -> requireIndexable(summarizeKeys(fields, index), index));
+      indexes.forEach(
+          index -> requireIndexable(summarizeKeys(fields, index), index, index.mayOmitSymbol()));
     }
     return true;
+  }
+
+  /** Returns whether only the server can tell that its indexes accept a validated patch. */
+  boolean needsDryRun(MongoPatch patch) {
+    return patch instanceof MongoPatch.Replacement body
+        && (structure.needsDryRun(body) || hasOmissibleSymbol(body));
+  }
+
+  /** Returns whether a body that consists of parts of a validated patch's result could be invalid. */
+  boolean restrictsStructure(MongoPatch patch) {
+    return structure.appliesTo(patch)
+        || (patch instanceof MongoPatch.Replacement body && hasOmissibleSymbol(body));
+  }
+
+  private boolean hasOmissibleSymbol(MongoPatch.Replacement body) {
+    return indexes.stream()
+        .filter(Index::mayOmitSymbol)
+        .anyMatch(
+            index ->
+                IndexKeySummary.summarizeFields(
+                        new RawBsonDocument(body.fields()), index.coverage::coversPath, false)
+                    .hasSymbol());
   }
 
   /**
@@ -85,7 +120,7 @@ record IndexRestrictions(List<Index> indexes, StructureRules structure) {
         RawBsonDocument fields = new RawBsonDocument(values.get(valueIndex).fields());
         keys.addSummary(IndexKeySummary.summarizeFields(fields, _ -> true, index.hasCollation));
         try {
-          requireIndexable(keys, index);
+          requireIndexable(keys, index, false);
         } catch (EditException _) {
           count = valueIndex;
         }
@@ -95,7 +130,12 @@ record IndexRestrictions(List<Index> indexes, StructureRules structure) {
   }
 
   private static boolean mayViolateCollation(MongoPatch.Push push, Index index) {
-    return index.coverage.coversPath(List.of(getFirstToken(push.field())))
+    String field = getFirstToken(push.field());
+    // The append may move a document that has a symbol into a partial index.
+    if (index.filterPaths.stream().anyMatch(path -> getFirstToken(path).equals(field))) {
+      return true;
+    }
+    return index.coverage.coversPath(List.of(field))
         && (push.storedSize() * MAX_DECOMPOSITION_FACTOR > MAX_DECOMPOSED_BYTES
             || IndexKeySummary.summarizeFields(push.each(), _ -> true, false).hasSymbol());
   }
@@ -104,14 +144,14 @@ record IndexRestrictions(List<Index> indexes, StructureRules structure) {
     return IndexKeySummary.summarizeFields(fields, index.coverage::coversPath, index.hasCollation);
   }
 
-  private static void requireIndexable(IndexKeySummary keys, Index index) {
+  private static void requireIndexable(IndexKeySummary keys, Index index, boolean allowsSymbol) {
     if (keys.getDecomposedBytes() > MAX_DECOMPOSED_BYTES) {
       throw new EditException(
           ErrorCode.TOO_LARGE,
           "MongoDB's index %s has a collation, and its strings would take %d bytes in Unicode form NFKD, the limit is %d"
               .formatted(index.name, keys.getDecomposedBytes(), MAX_DECOMPOSED_BYTES));
     }
-    if (index.hasCollation && keys.hasSymbol()) {
+    if (index.hasCollation && keys.hasSymbol() && !allowsSymbol) {
       throw new EditException(
           ErrorCode.TYPE_MISMATCH,
           "MongoDB's index %s has a collation, and cannot hold a $symbol".formatted(index.name));

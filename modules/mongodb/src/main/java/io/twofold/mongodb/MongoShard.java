@@ -83,13 +83,12 @@ record MongoShard(
 
   @Override
   public boolean restrictsStructure(int collectionId, EncodedPatch patch) {
-    return database.getIndexRestrictions(collectionId).structure().appliesTo((MongoPatch) patch);
+    return database.getIndexRestrictions(collectionId).restrictsStructure((MongoPatch) patch);
   }
 
   @Override
   public boolean needsDryRun(int collectionId, EncodedPatch patch) {
-    return patch instanceof MongoPatch.Replacement body
-        && database.getIndexRestrictions(collectionId).structure().needsDryRun(body);
+    return database.getIndexRestrictions(collectionId).needsDryRun((MongoPatch) patch);
   }
 
   @Override

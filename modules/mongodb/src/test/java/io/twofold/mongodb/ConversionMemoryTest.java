@@ -187,7 +187,7 @@ final class ConversionMemoryTest {
         MongoPatch.encode(List.of(new Edit.Replace(BsonMapping.INSTANCE.normalize(text))), 0, null);
     IndexRestrictions.Index wildcard =
         new IndexRestrictions.Index(
-            "all", new IndexCoverage("$**", new BsonDocument()), true, true);
+            "all", new IndexCoverage("$**", new BsonDocument()), true, true, List.of());
     assertThat(new IndexRestrictions(List.of(wildcard), StructureRules.NONE).tryValidate(patch))
         .isTrue();
     return ((MongoPatch.Replacement) patch).fields();

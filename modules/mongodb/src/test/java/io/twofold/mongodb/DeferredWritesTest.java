@@ -73,8 +73,6 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
 final class DeferredWritesTest extends MongoStoreContract {
@@ -1150,9 +1148,6 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the vote does not evaluate partialFilterExpression",
-      withExceptions = MultipleFailuresError.class)
   void documentThatAPartialIndexOmitsMayHaveASymbol() {
     writeAndFlushArray();
     runCommand(
@@ -1162,6 +1157,24 @@ final class DeferredWritesTest extends MongoStoreContract {
     Optional<ErrorCode> error = validate(replace("{\"a\":{\"$symbol\":\"x\"},\"state\":1}"));
 
     assertSoftly(softly -> softly.assertThat(error).isEmpty());
+  }
+
+  @Test
+  void documentWithASymbolCannotEnterAPartialIndexWithACollation() {
+    writeAndFlushArray();
+    runCommand(
+        "{createIndexes: 'trips', indexes: [{name: 'i', key: {a: 1}, collation: {locale: 'en'}, partialFilterExpression: {states: 2, _id: '1234567/12'}}]}");
+    world.runFor(3_000);
+    write(KEY, replace("{\"a\":{\"$symbol\":\"x\"},\"states\":[1]}"));
+    awaitFlush();
+
+    assertThat(validate(append("/states", "3"))).isEmpty();
+    assertThat(validate(append("/states", "2"))).contains(ErrorCode.TYPE_MISMATCH);
+    assertThat(validate(new Edit.Assign("/states", toBytes("2")))).contains(ErrorCode.TYPE_MISMATCH);
+    assertThat(findRejectedGroupEdit(append("/states", "2"), new Edit.Unset("/states/1"))).contains(0);
+    write(KEY, new Edit.Delete());
+    awaitFlush();
+    assertThat(trips.countDocuments()).isZero();
   }
 
   @Test

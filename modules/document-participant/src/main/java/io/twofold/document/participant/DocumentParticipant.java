@@ -23,6 +23,7 @@ import io.twofold.transaction.ParticipantStamp;
 import io.twofold.transaction.ScannedRanges;
 import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockTable;
+import java.util.stream.Stream;
 
 /**
  * Two-phase commit for one document shard, over {@link DocumentStore} alone.
@@ -87,9 +88,18 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
       BodyWorker worker) {
     DocumentParticipant participant =
         new DocumentParticipant(loop, shard, hostTerm, context, stamp, store, worker);
+    store.setAbsentKeySupplier(participant::streamAbsentKeys);
     participant.server.start();
     new Sweeper(participant).start();
     return participant;
+  }
+
+  /** Omits the written documents, whose intents can rest on a later absent version. */
+  private Stream<ByteKey> streamAbsentKeys() {
+    return server.getBranches().stream()
+        .flatMap(branch -> branch.listDocuments().stream())
+        .filter(hold -> !hold.wasPresent && !hold.isWritten)
+        .map(hold -> hold.key);
   }
 
   /** Frees the participant's gauges and memory. */

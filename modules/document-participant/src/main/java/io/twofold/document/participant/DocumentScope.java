@@ -94,10 +94,21 @@ final class DocumentScope implements Scope {
 
   /** Lets the stored type of the value at {@code path} decide that of the result. */
   void addResultOperand(List<Value> path) {
-    String pointer = findPointer(path);
-    if (pointer != null && body.measure(pointer) <= WrappedScalar.MAX_NUMBER_OR_DATE_BYTES) {
-      Stream.ofNullable(body.read(pointer)).forEach(wrappers::addResultOperand);
-    }
+    Stream.ofNullable(findPointer(path))
+        .flatMap(this::streamSmallValue)
+        .forEach(wrappers::addResultOperand);
+  }
+
+  /** Follows {@link #addResultOperand}, with the JSON Pointer at which the result is stored. */
+  void setResultPointer(String pointer) {
+    streamSmallValue(pointer).forEach(wrappers::addReplacedValue);
+  }
+
+  /** Is empty if the value is absent, or too large for a number or a date. */
+  private Stream<byte[]> streamSmallValue(String pointer) {
+    return body.measure(pointer) <= WrappedScalar.MAX_NUMBER_OR_DATE_BYTES
+        ? Stream.ofNullable(body.read(pointer))
+        : Stream.empty();
   }
 
   /** A number or date in a wrapper of Extended JSON is a scalar, as it is in an index. */

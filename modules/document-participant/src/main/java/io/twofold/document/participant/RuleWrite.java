@@ -141,6 +141,7 @@ record RuleWrite(ByteKey key, @Nullable BoundExpression condition, Change change
         || result instanceof Value.Decimal
         || result instanceof Value.Timestamp) {
       evaluator.visitResultReferences(computed.expression, scope::addResultOperand);
+      scope.setResultPointer(computed.path);
     }
     byte[] value = scope.encodeOperand(result);
     try {

@@ -40,6 +40,9 @@ final class WrappedOperands {
   /** The types in the store of the result's operands that have no wrapper. */
   private final Set<FractionType> plainTypes = EnumSet.noneOf(FractionType.class);
 
+  /** Whether such an operand is an integer past 32 bits, which MongoDB holds as a long. */
+  private boolean hasPlainLong;
+
   private record Wrapper(String text, Value value) {
     boolean hasName(String name) {
       return text.startsWith("{\"" + name + "\"");
@@ -68,6 +71,18 @@ final class WrappedOperands {
       resultWrappers.add(new Wrapper(text, wrapped));
     } else if (operand[0] == '-' || Character.isDigit(operand[0])) {
       Stream.ofNullable(mapping.findFractionType(text)).forEach(plainTypes::add);
+      hasPlainLong |=
+          Operands.parseNumber(text) instanceof Value.Int64(long number) && number != (int) number;
+    }
+  }
+
+  /**
+   * Records the value that the result replaces, after the operands. The result of a plain long is
+   * plain, for programs that know no wrappers, unless its path has had the wrapper already.
+   */
+  void addReplacedValue(byte[] replaced) {
+    if (hasPlainLong && new String(replaced, UTF_8).startsWith("{\"" + LONG + '"')) {
+      addResultOperand(replaced);
     }
   }
 

@@ -117,6 +117,24 @@ final class RuleWriteTest extends ParticipantFixture {
         .isEqualTo("{\"$numberDecimal\":\"%s\"}", expected);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {"$numberLong":"0"} | document.end - document.start | {"$numberLong":"7"}
+          0                   | document.end - document.start | 7
+          {"$numberLong":"0"} | document.small + 4            | 7
+          """)
+  void resultOfLargeLongsKeepsTheWrapperThatItReplaces(
+      String value, String expression, String expected) {
+    String others = ",\"start\":5000000000,\"end\":5000000007,\"small\":3}";
+    runTransaction(put("a", "{\"v\":" + value + others), setByExpression(expression));
+
+    assertThat(readBody("a")).isEqualTo("{\"v\":" + expected + others);
+  }
+
   @Test
   void decimalMinusADoubleIsADecimalEvenIfItEqualsTheDouble() {
     runTransaction(

@@ -53,6 +53,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -461,6 +462,11 @@ public final class ExternalDocumentStore
   @Override
   public boolean isCongested() {
     return writeBehind.isCongested() || session.hasReadBacklog();
+  }
+
+  @Override
+  public void setAbsentKeySupplier(Supplier<Stream<ByteKey>> supplier) {
+    absentVersions.setReadKeySupplier(supplier);
   }
 
   @Override

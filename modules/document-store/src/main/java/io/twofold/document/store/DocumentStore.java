@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -150,6 +152,12 @@ public interface DocumentStore {
   default boolean areUpdatesVisible() {
     return false;
   }
+
+  /**
+   * Hints which keys the caller's transactions have read as absent. A local store advances their
+   * versions only by writes to them.
+   */
+  default void setAbsentKeySupplier(Supplier<Stream<ByteKey>> supplier) {}
 
   /** Hints that {@code key} is about to be read. */
   default void announceGet(ByteSlice key) {}

@@ -33,6 +33,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -246,6 +247,11 @@ public final class ReplicatedDocumentStore
       update.result.kind = Kind.NOT_COMPUTED;
       idleUpdate = update;
     }
+  }
+
+  @Override
+  public void setAbsentKeySupplier(Supplier<Stream<ByteKey>> supplier) {
+    absentVersions.setReadKeySupplier(supplier);
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.twofold.runtime.ByteKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -114,6 +115,17 @@ final class ReplicatedDocumentStoreTest extends DocumentStoreContract {
     for (int index = 0; index < 100_000; index++) {
       versions.raise(DocumentKeys.encode(1, "key-" + index), 2);
       assertThat(versions.get(KEY)).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void absentKeyThatIsBeingReadChangesItsVersionOnlyByItsOwnDeletion() {
+    AbsentVersions versions = new AbsentVersions(storeLoop, 1);
+    versions.setReadKeySupplier(() -> Stream.of(KEY));
+
+    for (int index = 0; index < 200_000; index++) {
+      versions.raise(index == 70_000 ? KEY : DocumentKeys.encode(1, "key-" + index), 2 + index);
+      assertThat(versions.get(KEY)).isEqualTo(index < 70_000 ? 1 : 70_002);
     }
   }
 

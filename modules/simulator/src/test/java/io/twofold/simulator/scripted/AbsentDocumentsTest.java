@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
@@ -75,12 +76,27 @@ final class AbsentDocumentsTest extends ScriptedCluster {
     assertThat(reply.isCommitted()).as("%s", reply).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void deletionsOfOtherDocumentsFailNoReadOfAnAbsentOne(int serverCount) {
+    String handle =
+        beginBeforeDeletions(
+            StoreKind.DOCUMENTS, Tally::read, "document_store_servers=" + serverCount);
+    // An external store forgets the deletions only at their flush.
+    world.runFor(1_000);
+
+    Reply reply = call(createCommit(handle));
+
+    assertThat(reply.isCommitted()).as("%s", reply).isTrue();
+  }
+
   @Test
   @ExpectedToFail(
-      value = "only its version confirms the read of an absent document",
+      value = "a store does not know which absent documents a remote participant has read",
       withExceptions = MultipleFailuresError.class)
-  void deletionsOfOtherDocumentsFailNoReadOfAnAbsentOne() {
-    Reply reply = call(createCommit(beginBeforeDeletions(StoreKind.DOCUMENTS, Tally::read)));
+  void deletionsFailNoReadOfAnAbsentDocumentAtACoordinator() {
+    Reply reply =
+        call(createCommit(beginBeforeDeletions(StoreKind.DOCUMENTS_AT_COORDINATOR, Tally::read)));
 
     assertAll(() -> assertThat(reply.isCommitted()).as("%s", reply).isTrue());
   }

@@ -27,8 +27,8 @@ public final class FlushLimiter {
 
   private static final int MIN_BATCH_COUNT = 10;
 
-  /** After this many, a flush's fixed cost is too high for small batches to help. */
-  private static final int MAX_SLOW_SMALL_FLUSH_COUNT = 4;
+  /** The least time that a flush may take beyond the database's latency. */
+  private static final long MIN_MARGIN_MS = 250;
 
   /** The time constant of {@link #averageRecordCount}. */
   private static final double AVERAGING_PERIOD_MS = 1_000;
@@ -39,6 +39,11 @@ public final class FlushLimiter {
   private final List<Permit> waiting = new ArrayList<>();
   private volatile boolean hasWaiter;
   private int limit = MAX_LIMIT;
+
+  /**
+   * The database's latency, which no smaller limit or batch shortens: the shortest flush since the
+   * last small one that ran alone, inclusive.
+   */
   private long minDurationMs = Integer.MAX_VALUE;
 
   /** The records in the running flushes, averaged over the ended ones up to {@link #lastEndMs}. */
@@ -48,9 +53,6 @@ public final class FlushLimiter {
 
   /** Lets a shard that has waited learn from the slow flushes of the others. */
   private final BatchSizer batchSizer = new BatchSizer(MIN_BATCH_COUNT, Integer.MAX_VALUE / 2);
-
-  /** The slow flushes of at most {@link #MIN_BATCH_COUNT} records since the last timely flush. */
-  private int slowSmallFlushCount;
 
   /** One leader's permission to flush, which it acquires and releases repeatedly. */
   final class Permit {
@@ -105,11 +107,7 @@ public final class FlushLimiter {
 
     int getMaxRecordCount() {
       synchronized (FlushLimiter.this) {
-        return Math.max(
-            batchSizer.getLimit(),
-            slowSmallFlushCount >= MAX_SLOW_SMALL_FLUSH_COUNT
-                ? DatabaseSession.MIN_SLOW_BATCH_COUNT
-                : 0);
+        return batchSizer.getLimit();
       }
     }
 
@@ -123,13 +121,13 @@ public final class FlushLimiter {
           limit = Math.min(limit + 1, MAX_LIMIT);
         }
         if (hasCommitted) {
-          minDurationMs = Math.min(minDurationMs, durationMs);
-          batchSizer.recordSuccess(recordCount, durationMs);
-          if (durationMs <= BatchSizer.TARGET_DURATION_MS) {
-            slowSmallFlushCount = 0;
-          } else if (recordCount <= MIN_BATCH_COUNT) {
-            slowSmallFlushCount++;
-          }
+          boolean isMinimal = concurrency == 1 && recordCount <= MIN_BATCH_COUNT;
+          minDurationMs = isMinimal ? durationMs : Math.min(minDurationMs, durationMs);
+          batchSizer.recordSuccess(
+              recordCount,
+              durationMs
+                  * BatchSizer.TARGET_DURATION_MS
+                  / Math.max(BatchSizer.TARGET_DURATION_MS, getTargetMs()));
           averageRecordCount =
               getAverageRecordCount(nowMs)
                   + recordCount * -StrictMath.expm1(-durationMs / AVERAGING_PERIOD_MS);
@@ -172,6 +170,8 @@ public final class FlushLimiter {
   private long getTargetMs() {
     return minDurationMs == Integer.MAX_VALUE
         ? TARGET_DURATION_MS
-        : Math.clamp(minDurationMs * 3 / 2, TARGET_DURATION_MS, 2 * TARGET_DURATION_MS);
+        : Math.max(
+            minDurationMs + MIN_MARGIN_MS,
+            Math.clamp(minDurationMs * 3 / 2, TARGET_DURATION_MS, 2 * TARGET_DURATION_MS));
   }
 }

@@ -62,6 +62,19 @@ final class DatabaseOverloadTest extends ScriptedCluster {
     }
   }
 
+  /** As after the loss of a near secondary, each flush takes long whatever its size. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_200, 1_700})
+  void slowCommitsOfAnIdleDatabaseDoNotSerializeTheFlushes(int commitDurationMs) {
+    startLoad(/* capacity= */ 0, /* requestsPerSecond= */ 200);
+    world.runFor(2_000);
+
+    cluster.getDocumentDatabase().setWriteDurationMs(commitDurationMs);
+    world.runFor(25_000);
+
+    assertThat(countCommitsFor(10_000)).isGreaterThan(10 * 200 * 9 / 10);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void documentWhoseFlushTimesOutStopsNoOtherAndIsFlushedOnceRepaired(boolean isReplaced) {

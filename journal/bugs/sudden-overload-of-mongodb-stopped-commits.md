@@ -13,7 +13,7 @@ Found by `DatabaseOverloadTest`, whose first 12 s after the fall had been skippe
 | A timeout stopped the collection on its shard until each document of the batch was written, for 20 s. | Only a document's second timeout does. |
 | A shard committed only at the end of its flush, in bursts. | `BacklogLimit` admits up to 50 writes in advance, at the rate of the flushes. |
 
-**Results,** in the simulator, with a capacity of 60 commits a second after the fall. No real `mongod` was measured.
+**Results,** in the simulator, with a capacity of 60 commits a second after the fall.
 
 | | Offsets of the fall | Fewest commits in one second after the third | Commits in a period of 8 s |
 |---|--:|--:|---|
@@ -25,3 +25,5 @@ Found by `DatabaseOverloadTest`, whose first 12 s after the fall had been skippe
 **Tried.** Smaller batches alone were as uneven. Draining only after 20 s helped little, and let the backlog grow under twice the capacity.
 
 **Cost.** An overloaded shard holds up to 50 more unflushed writes. In a burst, a flush can wait for the end of another.
+
+**On a real `mongod`,** later: one run with 12 shards on four cores of a busy machine, at 1,500 puts a second. While `mongod` ran for 5 ms of each 100, for 40 s, every second had 66 to 716 commits. The full rate returned in the next second. The old code was not run.

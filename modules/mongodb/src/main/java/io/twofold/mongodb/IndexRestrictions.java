@@ -92,7 +92,9 @@ record IndexRestrictions(List<Index> indexes, StructureRules structure) {
         && (structure.needsDryRun(body) || hasOmissibleSymbol(body));
   }
 
-  /** Returns whether a body that consists of parts of a validated patch's result could be invalid. */
+  /**
+   * Returns whether a body that consists of parts of a validated patch's result could be invalid.
+   */
   boolean restrictsStructure(MongoPatch patch) {
     return structure.appliesTo(patch)
         || (patch instanceof MongoPatch.Replacement body && hasOmissibleSymbol(body));

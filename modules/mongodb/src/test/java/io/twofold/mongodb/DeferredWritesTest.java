@@ -1170,8 +1170,10 @@ final class DeferredWritesTest extends MongoStoreContract {
 
     assertThat(validate(append("/states", "3"))).isEmpty();
     assertThat(validate(append("/states", "2"))).contains(ErrorCode.TYPE_MISMATCH);
-    assertThat(validate(new Edit.Assign("/states", toBytes("2")))).contains(ErrorCode.TYPE_MISMATCH);
-    assertThat(findRejectedGroupEdit(append("/states", "2"), new Edit.Unset("/states/1"))).contains(0);
+    assertThat(validate(new Edit.Assign("/states", toBytes("2"))))
+        .contains(ErrorCode.TYPE_MISMATCH);
+    assertThat(findRejectedGroupEdit(append("/states", "2"), new Edit.Unset("/states/1")))
+        .contains(0);
     write(KEY, new Edit.Delete());
     awaitFlush();
     assertThat(trips.countDocuments()).isZero();
@@ -1874,6 +1876,40 @@ final class DeferredWritesTest extends MongoStoreContract {
                     () -> true,
                     callback));
     assertThat(listing.isComplete()).isTrue();
+  }
+
+  /** The server fetches each listed document, which takes long for large ones on a slow disk. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listingThatOutlastsTheTimeoutSucceedsOnItsRetry(boolean readsWriteTimes) {
+    MongoStore previous = mongo;
+    mongo = createStore(1, "?timeoutMS=500");
+    startLeader();
+    previous.close();
+    writeAndFlushArray();
+    List<ByteKey> keys = new ArrayList<>();
+    ByteKey firstKey = DocumentKeys.encode(1, "");
+    failCommand(
+        "find",
+        1_000,
+        "blockConnection: true, blockTimeMS: 600, namespace: '" + trips.getNamespace() + "'");
+    try {
+      if (readsWriteTimes) {
+        // A sweep repeats a scan that has no answer.
+        for (int attempt = 0; attempt < 3 && keys.isEmpty(); attempt++) {
+          external.scanWriteTimes(
+              firstKey, 1, stamps -> stamps.forEach(stamp -> keys.add(stamp.key())));
+          world.runFor(1_000);
+        }
+      } else {
+        store.scanKeys(firstKey, DocumentStore.KeyFilter.WITH_BODY, 1, keys::addAll);
+      }
+      world.runUntil("the keys are listed", 10_000, () -> !keys.isEmpty());
+    } finally {
+      failCommand("find", 0, "errorCode: 8");
+    }
+
+    assertThat(keys).containsOnly(KEY);
   }
 
   /** Release 0.6.0 has voted for these edits if they had a condition. */

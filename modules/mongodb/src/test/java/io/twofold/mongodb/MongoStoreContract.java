@@ -700,8 +700,12 @@ abstract class MongoStoreContract extends DocumentStoreContract {
   }
 
   final MongoStore createStore(int shardCount) {
+    return createStore(shardCount, "");
+  }
+
+  final MongoStore createStore(int shardCount, String urlQuery) {
     return new MongoStore(
-        List.of(server.getUrl(database.getName())),
+        List.of(server.getUrl(database.getName()) + urlQuery),
         createOwner(shardCount),
         MemoryPlan.createSimulated(Settings.DEFAULTS));
   }

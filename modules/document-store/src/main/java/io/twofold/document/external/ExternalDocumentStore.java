@@ -428,12 +428,10 @@ public final class ExternalDocumentStore
   @Override
   public void scanWriteTimes(
       ByteKey fromKey, int limit, Consumer<List<WriteTimeStore.Stamp>> callback) {
-
-    DatabaseCalls.await(
-        loop,
-        WriteTimeScan.readPage(database, collections.getCatalog(), fromKey, limit),
+    scanner.runListing(
+        source -> WriteTimeScan.readPage(source, collections.getCatalog(), fromKey, limit),
         stamps -> callback.accept(addUnflushedStamps(fromKey, limit, stamps)),
-        _ -> {});
+        () -> {});
   }
 
   /**

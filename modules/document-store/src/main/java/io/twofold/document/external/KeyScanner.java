@@ -12,13 +12,18 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Lists a shard's keys: those in its database, as its unflushed changes amend them. */
 final class KeyScanner {
+  /** A listing fetches each of its documents, and a retry has as many. */
+  private static final long RETRY_TIMEOUT_MS = 60_000;
+
   private final ExternalDocumentStore store;
   private final UnflushedChanges changes;
   private final CollectionDirectory collections;
   private boolean mayHaveStoredAttachments = true;
+  private boolean hasListingFailed;
 
   KeyScanner(
       ExternalDocumentStore store, UnflushedChanges changes, CollectionDirectory collections) {
@@ -84,7 +89,7 @@ final class KeyScanner {
     if (filter == KeyFilter.WITH_ATTACHMENT) {
       DatabaseCalls.await(
           store.loop,
-          callScan(fromKey, filter, limit, DocumentDatabase.LATEST),
+          callScan(store.database, fromKey, filter, limit, DocumentDatabase.LATEST),
           callback,
           _ -> retryLater.run());
       return;
@@ -92,11 +97,31 @@ final class KeyScanner {
     store.session.confirmReads(
         outcome -> {
           if (outcome == DatabaseSession.Outcome.DURABLE) {
-            DatabaseCalls.await(
-                store.loop, scanAtFence(fromKey, limit), callback, _ -> retryLater.run());
+            runListing(database -> scanAtFence(database, fromKey, limit), callback, retryLater);
           } else {
             retryLater.run();
           }
+        });
+  }
+
+  /** Runs a call that lists documents, with a long timeout if the last one has failed. */
+  <T> void runListing(
+      Function<DocumentDatabase, CompletableFuture<T>> listing,
+      Consumer<T> onResult,
+      Runnable onFailure) {
+    DatabaseCalls.await(
+        store.loop,
+        listing.apply(
+            hasListingFailed
+                ? store.database.withMinReadTimeout(RETRY_TIMEOUT_MS)
+                : store.database),
+        result -> {
+          hasListingFailed = false;
+          onResult.accept(result);
+        },
+        _ -> {
+          hasListingFailed = true;
+          onFailure.run();
         });
   }
 
@@ -104,11 +129,12 @@ final class KeyScanner {
    * An index would lack an omitted key for good. So this reads the snapshot of the last fence, and
    * fails unless it has that fence, as on an old copy or a replaced primary (R33).
    */
-  private CompletableFuture<List<ByteKey>> scanAtFence(ByteKey fromKey, int limit) {
+  private CompletableFuture<List<ByteKey>> scanAtFence(
+      DocumentDatabase database, ByteKey fromKey, int limit) {
     Catalog catalog = collections.getCatalog();
     long fence = store.session.getFence();
     long snapshotTime = store.session.getSnapshotTime();
-    return callScan(fromKey, KeyFilter.WITH_BODY, limit, snapshotTime)
+    return callScan(database, fromKey, KeyFilter.WITH_BODY, limit, snapshotTime)
         .thenCompose(
             keys ->
                 store
@@ -122,8 +148,8 @@ final class KeyScanner {
   }
 
   private CompletableFuture<List<ByteKey>> callScan(
-      ByteKey fromKey, KeyFilter filter, int limit, long snapshotTime) {
-    return store.database.scanKeys(
+      DocumentDatabase database, ByteKey fromKey, KeyFilter filter, int limit, long snapshotTime) {
+    return database.scanKeys(
         collections.getCatalog(), fromKey, null, filter, limit, snapshotTime, () -> false);
   }
 }

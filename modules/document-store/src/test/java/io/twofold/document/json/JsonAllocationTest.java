@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.twofold.document.store.DocumentKeys;
+import io.twofold.document.store.index.DocumentIndex;
+import io.twofold.model.TableIndexes;
+import io.twofold.runtime.ByteKey;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -32,6 +36,29 @@ final class JsonAllocationTest {
 
     assertThat(measureAllocatedBytes(() -> ParsedJson.areEqual(left, right)))
         .isLessThan(4 * TEXT_BYTES);
+  }
+
+  @Test
+  void indexPathWithNumericNamesCopiesNoAncestor() {
+    int depth = 50;
+    byte[] document =
+        ("{\"0\":".repeat(depth) + "{\"text\":" + LITERAL + ",\"n\":1}" + "}".repeat(depth))
+            .getBytes(UTF_8);
+    DocumentIndex index =
+        new DocumentIndex(
+            1,
+            new TableIndexes.Index(
+                1,
+                "i",
+                List.of("/0".repeat(depth) + "/n"),
+                false,
+                null,
+                TableIndexes.Phase.BUILDING,
+                List.of()));
+    ByteKey key = DocumentKeys.encode(1, "k");
+
+    assertThat(measureAllocatedBytes(() -> index.findEntry(key, new JsonTree(document)) != null))
+        .isLessThan(TEXT_BYTES);
   }
 
   @Test

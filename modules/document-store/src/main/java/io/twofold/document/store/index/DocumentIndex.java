@@ -1,7 +1,5 @@
 package io.twofold.document.store.index;
 
-import static java.util.Objects.requireNonNull;
-
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditCursor;
 import io.twofold.document.json.JsonPointers;
@@ -78,7 +76,7 @@ public record DocumentIndex(int collectionId, TableIndexes.Index definition) {
     for (int end = path.length(), start; end > 0; end = start) {
       start = path.lastIndexOf('/', end - 1);
       if (JsonPointers.isIndex(path.substring(start + 1, end))
-          && requireNonNull(root.read(path.substring(0, start)))[0] == '[') {
+          && root.isArray(path.substring(0, start))) {
         return true;
       }
     }

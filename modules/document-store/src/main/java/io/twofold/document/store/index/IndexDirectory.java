@@ -60,7 +60,8 @@ public final class IndexDirectory {
   /** Returns whether the index with {@code prefix} or its collection was dropped. */
   boolean isDropped(byte[] prefix) {
     int collectionId = EntryKeys.decodeCollectionId(prefix);
-    return catalog.collections().values().stream().anyMatch(live -> live.id() == collectionId)
+    return indexesByCollectionId.containsKey(collectionId)
+            || catalog.collections().values().stream().anyMatch(live -> live.id() == collectionId)
         ? getIndexes(collectionId).isDropped(prefix)
         : collectionId < catalog.nextId();
   }

@@ -1,8 +1,12 @@
 package io.twofold.mongodb;
 
+import com.mongodb.MongoException;
 import io.twofold.mongodb.Registration.ManagedCollection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -78,12 +82,24 @@ final class WriteTimeQueue {
     return worker;
   }
 
-  /** A task that fails stays first. */
+  /** A task that fails stays, with the later ones of its collection, until the next run. */
   private void runTasks() {
-    for (Task task = tasks.peek(); task != null; task = tasks.peek()) {
-      new ForeignWriteTimes(connection)
-          .raiseWriteTimes(task.collection.name(), task.ids, task.time);
-      tasks.remove();
+    SequencedMap<Integer, MongoException> failuresById = new LinkedHashMap<>();
+    for (Iterator<Task> iterator = tasks.iterator(); iterator.hasNext(); ) {
+      Task task = iterator.next();
+      if (failuresById.containsKey(task.collection.id())) {
+        continue;
+      }
+      try {
+        new ForeignWriteTimes(connection)
+            .raiseWriteTimes(task.collection.name(), task.ids, task.time);
+        iterator.remove();
+      } catch (MongoException e) {
+        failuresById.put(task.collection.id(), e);
+      }
+    }
+    if (!failuresById.isEmpty()) {
+      throw failuresById.firstEntry().getValue();
     }
   }
 }

@@ -1487,6 +1487,35 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @Test
+  void openTransactionOfAnotherProgramDoesNotBlockALaterAcceptanceOfAnotherCollection() {
+    restartNodeWithShortTimeout();
+    catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
+    ByteKey otherKey = DocumentKeys.encode(2, "k");
+    Edit body = new Edit.Replace("{\"a\":[1]}".getBytes(UTF_8), 1_000);
+    write(KEY, body);
+    write(otherKey, body);
+    awaitFlush();
+    setArrayWithBypass("[7]");
+
+    try (ClientSession session = client.startSession()) {
+      session.startTransaction();
+      trips.updateOne(
+          session,
+          new BsonDocument(),
+          BsonDocument.parse("{$set: {a: [8]}}"),
+          new UpdateOptions().bypassDocumentValidation(true));
+      awaitProblem("collection trips");
+      runCommand(
+          "{update: 'other', updates: [{q: {}, u: {$set: {a: 2}}}], bypassDocumentValidation: true}");
+      world.runUntil("the collection stops", 5_000, () -> store.findOutage(otherKey) != null);
+      runCommand(
+          "{update: 'twofold.metadata', updates: [{q: {_id: 'changed/other'}, u: {$set: {accepted: true}}}]}");
+
+      world.runUntil("the collection resumes", 60_000, () -> store.findOutage(otherKey) == null);
+    }
+  }
+
+  @Test
   void replacedDocumentHasNoExpiredStampBeforeItsAcceptance() {
     writeAndFlushArray();
     trips.replaceOne(
@@ -1882,17 +1911,14 @@ final class DeferredWritesTest extends MongoStoreContract {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void listingThatOutlastsTheTimeoutSucceedsOnItsRetry(boolean readsWriteTimes) {
-    MongoStore previous = mongo;
-    mongo = createStore(1, "?timeoutMS=500");
-    startLeader();
-    previous.close();
+    restartNodeWithShortTimeout();
     writeAndFlushArray();
     List<ByteKey> keys = new ArrayList<>();
     ByteKey firstKey = DocumentKeys.encode(1, "");
     failCommand(
         "find",
         1_000,
-        "blockConnection: true, blockTimeMS: 600, namespace: '" + trips.getNamespace() + "'");
+        "blockConnection: true, blockTimeMS: 1100, namespace: '" + trips.getNamespace() + "'");
     try {
       if (readsWriteTimes) {
         // A sweep repeats a scan that has no answer.
@@ -2011,8 +2037,16 @@ final class DeferredWritesTest extends MongoStoreContract {
 
   /** Starts a leader with new sessions and a new change stream. */
   private void restartNode() {
+    restartNode("");
+  }
+
+  private void restartNodeWithShortTimeout() {
+    restartNode("?timeoutMS=1000");
+  }
+
+  private void restartNode(String urlQuery) {
     MongoStore previous = mongo;
-    mongo = createStore();
+    mongo = createStore(1, urlQuery);
     startLeader();
     previous.close();
   }

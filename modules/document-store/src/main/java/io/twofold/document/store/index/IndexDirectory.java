@@ -60,10 +60,10 @@ public final class IndexDirectory {
   /** Returns whether the index with {@code prefix} or its collection was dropped. */
   boolean isDropped(byte[] prefix) {
     int collectionId = EntryKeys.decodeCollectionId(prefix);
-    return indexesByCollectionId.containsKey(collectionId)
-            || catalog.collections().values().stream().anyMatch(live -> live.id() == collectionId)
-        ? getIndexes(collectionId).isDropped(prefix)
-        : collectionId < catalog.nextId();
+    boolean isLive =
+        indexesByCollectionId.containsKey(collectionId)
+            || catalog.collections().values().stream().anyMatch(live -> live.id() == collectionId);
+    return isLive ? getIndexes(collectionId).isDropped(prefix) : collectionId < catalog.nextId();
   }
 
   private CollectionIndexes getIndexes(int collectionId) {

@@ -1,15 +1,20 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
 import io.twofold.model.Operation;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TableIndexes;
 import io.twofold.replication.Endpoint;
+import io.twofold.runtime.Feature;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Interceptor;
+import io.twofold.simulator.Host;
 import io.twofold.snapshot.cut.ShardRequest;
 import io.twofold.transaction.ParticipantRequest;
 import java.util.List;
@@ -21,6 +26,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The check of a new constraint should read each page of the existing rows about once. */
 final class InterruptedConstraintCheckTest extends ConstrainedCluster {
@@ -119,6 +126,31 @@ final class InterruptedConstraintCheckTest extends ConstrainedCluster {
 
     world.runUntil("the resend ends", 30_000, resend::isDone);
     assertThat(resend.isCompletedExceptionally()).isEqualTo(isReplaced);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the catalog keeps former definitions only from cluster version 7 on",
+      withExceptions = MultipleFailuresError.class)
+  void resentAdditionRecognizesItsIndexAfterARenameBeforeTheFinalization() {
+    bootCluster(StoreKind.ROWS);
+    for (Host host : cluster.hosts()) {
+      host.machine().installRelease(Feature.FORMER_DEFINITIONS.getVersion() - 1);
+      host.machine().restart(CrashMode.PROCESS_KILL);
+    }
+    createTallies();
+    String table = Tally.SCHEMA.name();
+    cluster.changeSchema(
+        new SchemaChange.AddColumn(table, Column.of("plate", ColumnType.INT64).withNullable()));
+    SchemaChange addition = SchemaChange.AddIndex.ofUnique(table, "by_plate", List.of("plate"));
+    ChangeToken token = waitFor(getService().issueChangeToken());
+    waitFor(getService().changeSchema(addition, token));
+    cluster.changeSchema(new SchemaChange.RenameColumn(table, "plate", "number"));
+
+    CompletableFuture<Catalog> resend = getService().changeSchema(addition, token);
+
+    world.runUntil("the resend ends", 30_000, resend::isDone);
+    assertAll(() -> assertThat(resend).isCompleted());
   }
 
   @Test

@@ -32,7 +32,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A cluster of many machines is overloaded or grown near its capacity, or loses a coordinator or a disk on slow machines. | Entries 16, 21, 25, 26 | None: it was seen only on many machines near their capacity |
 | A site or a coordinator node fails under a high load. | [Failover](failover.md#where-the-time-went-in-050), [three sites](three-sites.md) | None: the delay is the JIT compilers' CPU time at 40,000 transactions a second or more |
 | A token bucket of over 256 KiB limits the nodes' links to about 10 Mbit/s. | `recheck2-core-3` | `FragmentWindowTest.largeTokenBucketDelaysNoHeartbeat`, `FragmentWindowTest.tokenBucketQueuesNoLongerThanAnyOtherLink`. They show the delay, not the elections |
-| A node stops while it holds a snapshot. | Entry 27 | `SnapshotTest.survivesTheStopOfOneNode` |
+| A node stops while it holds a snapshot, or a coordinator node cannot reach it. | Entry 27, [`core9-3`](bugs/cut-link-lost-a-snapshot.md) | `SnapshotTest.survivesTheStopOfOneNode`, `isReadThroughANodeThatIsCutFromOneView` |
 | A backup's documents outlast MongoDB's snapshot history, a page twice takes two minutes, or a change stays pending for two minutes. | [Delays of a backup](bugs/backup-failed-on-a-delay-that-would-pass.md) | `MongoBackupTimeoutTest.backupOutlastsTheSnapshotHistory`, `BackupSimulationTest.backupWaitsForAPageOfOverFourMinutes`. The pending change would take two minutes of real time |
 | Buffers exceed the memory plan. | [The plan](memory-plan.md), [dry runs](bugs/dry-run-fetched-a-value-without-a-limit.md) | None: no load is known that exhausts the heap |
 | Over 2,048 expired rows reference each other in one cycle. | [`user6-6`](bugs/rows-in-a-cycle-never-expired.md) | `ReferencedRowExpiryTest.ringBeyondTheLimitOfASearchIsDeleted` |

@@ -161,6 +161,21 @@ final class SnapshotTest extends ScriptedCluster {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "only links between coordinator nodes are relayed",
+      withExceptions = MultipleFailuresError.class)
+  void isReadThroughANodeThatIsCutFromOneView() {
+    startCluster(StoreKind.ROWS);
+    String snapshot = openSnapshot(0);
+    network.partition(List.of(getGateway().id()), List.of(getLeader(first.shard()).id()));
+    world.runFor(2_000);
+
+    Reply reply = read(snapshot, first.read());
+
+    assertAll(() -> assertThat(reply.error()).isNull());
+  }
+
+  @Test
   void firstReadThatExceedsAShortTimeoutDoesNotCallTheSnapshotLost() {
     startCluster(StoreKind.ROWS);
     String snapshot = openSnapshot(0);

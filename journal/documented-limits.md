@@ -54,7 +54,7 @@ A review of release 0.6.0 listed the faults that its manual and journal already 
 | 3.11 | Successive idle holders stall a row | Open. [No order of the queue avoids it](bugs/successive-idle-adders-delayed-other-adds.md). |
 | 3.12 | 257 scans locked their table | [Fixed](bugs/many-scans-locked-their-table.md) |
 | 3.13 | A snapshot stalled all flushes | [Fixed](bugs/snapshot-waited-for-a-locked-table.md) for a locked table. Open for a slow connection. |
-| 3.14 | A large document in MongoDB starves | Open |
+| 3.14 | A large document in MongoDB starves | [Open](bugs/rejected-edits-reloaded-a-large-document.md) while its node is short of CPU |
 | 3.15 | One dead and one rebooted replica stop a shard | Impossible: the rebooted disk may be an older copy, and only the dead replica could show that. |
 | 3.16 | A full follower filled its disk | Fixed: `FullDiskTest.shardTakesNoNewDataWhileOnlyAFullFollowerKeepsUp` |
 | 3.17 | The memory plan does not charge every buffer | Open. No node has ended in [the sweep](memory-plan.md) at 512 MiB. |

@@ -43,6 +43,6 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A request is resent after a restore, and a `real` column had rounded its value. | [`transfer6-7`](bugs/resend-after-a-drop-or-rename-conflicted.md) | `ComputedDefaultTest.resentValueThatWasRoundedIsADuplicateAfterARestore` |
 | A request that 0.6.0 decided is resent, with both signs among its fifth and later zeros, or with a parameter of over 100 characters. | [`values7-3`](bugs/new-refusals-made-resends-conflict.md) | `ComparedRequestTest.sixZerosMatchAnEarlierRequestWhoseLastZeroWasNegative`. It shows only the zeros |
 | A request with such a parameter that 0.7.0 decided is resent through a node of 0.6.0. | [`values7-3`](bugs/new-refusals-made-resends-conflict.md) | None: the node of 0.6.0 makes the other fingerprint, and the simulator runs only this release |
-| A MongoDB document of megabytes gets dozens of writes a second that need its body: `set`, `unset`, or appends that are rejected. | `recheck-locks-4` | `RejectedEditTest.rejectionsAroundACommittedAppendLoadTheBodyOnce` |
+| A MongoDB document of megabytes gets dozens of writes a second that need its body: `set`, `unset`, or appends that are rejected, while its node is short of CPU. | [`recheck-locks-4`](bugs/rejected-edits-reloaded-a-large-document.md) | `RejectedEditTest.rejectionsAroundACommittedAppendLoadTheBodyOnce` |
 | MongoDB suddenly has a small fraction of the capacity that the load needs. | [An overloaded database](database-overload.md) | None: the slow drain of the backlog is R190, and the simulator does not model the cost of idle shards |
 | Snapshots are requested while PostgreSQL takes seconds to accept a connection. | `connectors4-3` | `ExternalRowStoreTest.viewThatWaitsForItsSnapshotDelaysNoFlushForSeconds` |

@@ -25,6 +25,10 @@ Keeping a body across commits was not tried. A commit's version is known only af
 One node on four cores of an overloaded machine got 600 writes to 4 MB in 6 s, a third of them `set`s. In two runs each, 3 and 1 committed before, and 315 and 305 after. With rejected appends in place of the `set`s, all 400 valid ones committed before and after.
 Keeping the body through its flush gave 308 and 311, and was dropped. By reading, the rest is the conversion of the whole body for the vote and again for the commit.
 
+**Third measurement.** With four cores for the cluster and `mongod` alone, all 600 of those writes committed in three rounds of three, in groups about 0.7 s apart. So did all valid ones beside rejected appends.
+Beside eight busy loops, at most 199 did with `set`s. In a profile, the plans of the vote and the commit took about two thirds of the samples, and the flush and its read a fifth.
+Reusing the vote's plan for the commit could save about a third, which would only move the limit, and was not tried.
+
 **Tests.** `RejectedEditTest`, in which `rejectionsAroundACommittedAppendLoadTheBodyOnce` is expected to fail, and `DraftTest.editThatDoesNotFitChangesNothing`.
 
 **Cost.** A shard may hold one body for 500 ms, which counts against `buffer_budget`.

@@ -72,6 +72,19 @@ final class ObservedWrite {
             .formatted(PARAMETER_PREFIX, parameters.size(), SqlType.getName(column)));
   }
 
+  /**
+   * The planner calls an immutable function with constant arguments before a {@code COPY} has its
+   * report. So {@code ts_stat}, which runs the text of a query, plans {@code expressions} within one.
+   */
+  void planExpressions(List<String> expressions) throws SQLException {
+    if (!expressions.isEmpty()) {
+      String query =
+          "SELECT CASE WHEN num_nulls(%s) > 0 THEN ''::tsvector END WHERE false"
+              .formatted(String.join(", ", expressions));
+      var _ = runStatement("SELECT count(*) FROM pg_catalog.ts_stat(%s)".formatted(SqlSession.quoteText(query)));
+    }
+  }
+
   /** Returns the id of the written row, or null if a trigger skips it. */
   @Nullable String runWrite(String write) throws SQLException {
     return runStatement(write + " RETURNING ctid");
@@ -98,7 +111,7 @@ final class ObservedWrite {
             .split("[\t\n]", -1);
 
     // With track_activities = off there is never a report.
-    mayHaveCaughtError = !fields[1].equals("t");
+    mayHaveCaughtError |= !fields[1].equals("t");
     return fields[0].isEmpty() ? null : fields[0];
   }
 

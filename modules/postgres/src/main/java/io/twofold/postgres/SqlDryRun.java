@@ -126,11 +126,13 @@ final class SqlDryRun {
     long startNanos = System.nanoTime();
     RowDryRun.Outcome outcome;
     try {
+      write.planExpressions(copy.listDefaultsWithUserCode(dryRun));
       outcome =
           toOutcome(rowId == null ? insertNewRow(write) : copy.updateRow(rowId, dryRun, write));
     } catch (SQLException e) {
       outcome = toRejection(e);
-      session.execute("ROLLBACK TO empty_copy");
+      // A plan may hold the result of a handler, which a failed write does not report.
+      session.execute("ROLLBACK TO empty_copy; DISCARD PLANS");
     }
     if (System.nanoTime() - startNanos >= TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MS)) {
       // A handler for query_canceled may have hidden a write that waited for its lock.
@@ -147,6 +149,7 @@ final class SqlDryRun {
     }
     List<String> functions = write.listSuspectedFunctions();
     if (!functions.isEmpty()) {
+      session.execute("DISCARD PLANS");
       return new RowDryRun.Rejected(
           ErrorCode.TYPE_MISMATCH,
           "a trigger or a default catches an error, and so may discard a write; avoid the error, or catch only errors in the data in functions such as %s"

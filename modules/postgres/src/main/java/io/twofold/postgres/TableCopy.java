@@ -58,6 +58,15 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
       """
           .formatted(ColumnInspector.BASE_TYPE);
 
+  /** The OID of a built-in function has at most four digits. */
+  private static final String DEFAULTS_WITH_USER_CODE =
+      """
+      SELECT coalesce(pg_get_expr(adbin, adrelid), pg_get_expr(typdefaultbin, 0))
+      FROM pg_attribute JOIN pg_type y ON y.oid = atttypid LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+      WHERE attrelid = ?::regclass AND attname = ANY (?::name[]) AND attgenerated = ''
+        AND coalesce(adbin, typdefaultbin)::text ~ 'funcid \\d{5}'
+      """;
+
   private static final String LIMIT_EXCEEDED_STATE = "54000";
 
   private record State(String version, boolean isCurrent, boolean isFull, boolean hasTriggers) {}
@@ -146,6 +155,19 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
                   parameters.toArray())
               .getFirst());
     }
+  }
+
+  /** Returns those defaults of the omitted columns that call a function of the user. */
+  List<String> listDefaultsWithUserCode(RowDryRun dryRun) throws SQLException {
+    List<Column> columns = table.getLayout().getValueColumns();
+    String[] names =
+        dryRun.omittedIndexes().stream()
+            .mapToObj(index -> columns.get(index).name())
+            .toArray(String[]::new);
+    return names.length == 0
+        ? List.of()
+        : session.queryStrings(
+            DEFAULTS_WITH_USER_CODE, getCopyName(), session.createArray("text", names));
   }
 
   /** Returns the stored row. The write must run no code of the user. */

@@ -114,6 +114,29 @@ class UserCodeTest extends AttachedCluster {
   }
 
   @Test
+  void errorThatIsCaughtWhileAStatementIsPlannedIsNotDiscarded() {
+    attachTables(
+        """
+        CREATE SCHEMA prices; CREATE TABLE prices.tariffs (id int); INSERT INTO prices.tariffs VALUES (25);
+        CREATE FUNCTION get_tariff() RETURNS int LANGUAGE plpgsql IMMUTABLE AS
+          'BEGIN RETURN (SELECT id FROM tariffs); EXCEPTION WHEN undefined_table THEN RETURN 0; END';
+        CREATE FUNCTION get_fee() RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN 3; END';
+        CREATE TABLE defaulted (id int PRIMARY KEY, tariff int DEFAULT get_tariff(), fee int DEFAULT get_fee());
+        """
+            + TABLE
+            + formatTrigger("NEW.total = get_tariff(); IF NEW.action = 'fail' THEN RAISE 'no'; END IF"));
+
+    assertFails(createPut("t", 1, "action", "fail"), ErrorCode.BOUND_VIOLATED, "no");
+    // A session keeps the plan of the trigger's assignment, with the function's result.
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertFails(createPut("t", 1), ErrorCode.TYPE_MISMATCH, "catches an error");
+    }
+    assertFails(createPut("defaulted", 1), ErrorCode.TYPE_MISMATCH, "catches an error");
+    cluster.commit(new Operation.RowPut("defaulted", createKey(1), Map.of("tariff", Value.of(1))));
+    assertThat(readRow("defaulted", 1)).containsEntry("fee", Value.of(3));
+  }
+
+  @Test
   void caughtErrorInTheDataAbortsNothing() {
     attachTables(
         """

@@ -1,5 +1,6 @@
 package io.twofold.postgres;
 
+import io.twofold.model.ColumnType;
 import io.twofold.model.Column;
 import io.twofold.model.Value;
 import java.sql.SQLException;
@@ -16,13 +17,31 @@ import org.jspecify.annotations.Nullable;
 final class ObservedWrite {
   private static final String PARAMETER_PREFIX = "twofold.parameter_";
 
-  /** {@code COPY} takes no parameters. */
+  /** The settings that decide how later statements find, parse and print a row. */
+  private static final String SETTING_NAMES =
+      "'{role,search_path,timezone,datestyle,intervalstyle,extra_float_digits,bytea_output,xmloption,array_nulls,standard_conforming_strings,quote_all_identifiers}'::text[]";
+
+  /** {@code COPY} takes no parameters. Returns the values of {@link #SETTING_NAMES}. */
   private static final String SET_PARAMETERS =
       """
-      SELECT count(set_config('%s' || number, value, true))
+      SELECT ARRAY(SELECT current_setting(name) FROM unnest(%s) name)::text, count(set_config('%s' || number, value, true))
       FROM unnest(?::text[]) WITH ORDINALITY given(value, number)
       """
-          .formatted(PARAMETER_PREFIX);
+          .formatted(SETTING_NAMES, PARAMETER_PREFIX);
+
+  /**
+   * Takes the statement, {@link #SETTING_NAMES} and their values, which it restores. The aggregate
+   * completes the statement before the rest is evaluated.
+   */
+  private static final String OBSERVED_COPY =
+      """
+      COPY (WITH observed(result) AS MATERIALIZED (%s)
+            SELECT coalesce(min(result::text), ''), CASE WHEN pg_stat_clear_snapshot()::text = '' THEN
+                EXISTS (SELECT FROM pg_stat_progress_copy WHERE pid = pg_backend_pid()) END,
+              (SELECT count(set_config(name, value, true)) > 0 FROM unnest(%s, %s::text[]) saved(name, value)
+                WHERE current_setting(name) <> value)
+            FROM observed) TO STDOUT
+      """;
 
   /** The conditions that an operand causes, and never a role or a search path. */
   private static final String DATA_CONDITION =
@@ -55,6 +74,10 @@ final class ObservedWrite {
   private final SqlSession session;
   private final List<String> parameters = new ArrayList<>();
   private boolean mayHaveCaughtError;
+  private boolean hasChangedSettings;
+
+  /** Whether a default may change the settings before a later column's value is converted. */
+  private boolean hasDefaultWithUserCode;
 
   ObservedWrite(SqlSession session) {
     this.session = session;
@@ -65,6 +88,11 @@ final class ObservedWrite {
     if (value instanceof Value.Null) {
       return SqlType.formatInput(column, "NULL::" + SqlType.getName(column));
     }
+    if (hasDefaultWithUserCode
+        && (column.type() == ColumnType.TIMESTAMP || column.traits().isOpaque())) {
+      // A literal is converted before any code runs.
+      return SqlType.formatInput(column, SqlSession.quoteText(SqlType.formatText(value)));
+    }
     parameters.add(SqlType.formatText(value));
     return SqlType.formatInput(
         column,
@@ -74,10 +102,11 @@ final class ObservedWrite {
 
   /**
    * The planner calls an immutable function with constant arguments before a {@code COPY} has its
-   * report. So {@code ts_stat}, which runs the text of a query, plans {@code expressions} within one.
+   * report. So {@code ts_stat}, which runs the text of a query, plans {@code expressions} within one. Precedes {@link #addParameter}.
    */
-  void planExpressions(List<String> expressions) throws SQLException {
-    if (!expressions.isEmpty()) {
+  void planDefaults(List<String> expressions) throws SQLException {
+    hasDefaultWithUserCode = !expressions.isEmpty();
+    if (hasDefaultWithUserCode) {
       String query =
           "SELECT CASE WHEN num_nulls(%s) > 0 THEN ''::tsvector END WHERE false"
               .formatted(String.join(", ", expressions));
@@ -95,24 +124,24 @@ final class ObservedWrite {
    * null.
    */
   @Nullable String runStatement(String statement) throws SQLException {
-    session.hasResult(
-        SET_PARAMETERS, session.createArray("text", parameters.toArray(String[]::new)));
-    // The aggregate completes the statement before the report is read.
+    String settings =
+        session
+            .queryStrings(
+                SET_PARAMETERS, session.createArray("text", parameters.toArray(String[]::new)))
+            .getFirst();
     String[] fields =
         session
-            .copyOut(
-                """
-                COPY (WITH observed(result) AS MATERIALIZED (%s)
-                      SELECT coalesce(min(result::text), ''), CASE WHEN pg_stat_clear_snapshot()::text = '' THEN
-                        EXISTS (SELECT FROM pg_stat_progress_copy WHERE pid = pg_backend_pid()) END
-                      FROM observed) TO STDOUT
-                """
-                    .formatted(statement))
+            .copyOut(OBSERVED_COPY.formatted(statement, SETTING_NAMES, SqlSession.quoteText(settings)))
             .split("[\t\n]", -1);
-
+    hasChangedSettings |= fields[2].equals("t");
     // With track_activities = off there is never a report.
     mayHaveCaughtError |= !fields[1].equals("t");
     return fields[0].isEmpty() ? null : fields[0];
+  }
+
+  /** Returns whether the write's checks may have run under other settings than a flush has. */
+  boolean hasChangedSettings() {
+    return hasChangedSettings;
   }
 
   /**

@@ -74,9 +74,10 @@ final class SqlDryRun {
     }
 
     boolean isUpdate = hasTriggers && dryRun.oldRow() != null;
-    RowDryRun.Outcome outcome = runsUserCode ? runUserCode(isUpdate) : insertRow();
+    ObservedWrite write = new ObservedWrite(session);
+    RowDryRun.Outcome outcome = runsUserCode ? runUserCode(write, isUpdate) : insertRow();
     // An update keeps the stored form of the other columns, whereas a flush sets each afresh.
-    return outcome instanceof RowDryRun.Accepted(ByteKey row) && (isUpdate || hasChangedText(row))
+    return outcome instanceof RowDryRun.Accepted(ByteKey row) && (isUpdate || hasChangedText(row) || (write.hasChangedSettings() && !dryRun.computesOnlyDefaults()))
         ? tryFlush(row)
         : outcome;
   }
@@ -113,7 +114,7 @@ final class SqlDryRun {
   }
 
   /** Leaves the copy as it was. A verdict counts only if the code has used no other table. */
-  private RowDryRun.Outcome runUserCode(boolean isUpdate) throws SQLException {
+  private RowDryRun.Outcome runUserCode(ObservedWrite write, boolean isUpdate) throws SQLException {
     session.execute("SAVEPOINT empty_copy");
     String rowId;
     try {
@@ -122,11 +123,10 @@ final class SqlDryRun {
       return toRejection(e);
     }
     TableAccesses accesses = TableAccesses.beginObservation(session);
-    ObservedWrite write = new ObservedWrite(session);
     long startNanos = System.nanoTime();
     RowDryRun.Outcome outcome;
     try {
-      write.planExpressions(copy.listDefaultsWithUserCode(dryRun));
+      write.planDefaults(copy.listDefaultsWithUserCode(dryRun));
       outcome =
           toOutcome(rowId == null ? insertNewRow(write) : copy.updateRow(rowId, dryRun, write));
     } catch (SQLException e) {

@@ -58,13 +58,13 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
       """
           .formatted(ColumnInspector.BASE_TYPE);
 
-  /** The OID of a built-in function has at most four digits. */
+  /** The OID of a built-in function has at most four digits. That of {@code set_config} is 2078. */
   private static final String DEFAULTS_WITH_USER_CODE =
       """
       SELECT coalesce(pg_get_expr(adbin, adrelid), pg_get_expr(typdefaultbin, 0))
       FROM pg_attribute JOIN pg_type y ON y.oid = atttypid LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
       WHERE attrelid = ?::regclass AND attname = ANY (?::name[]) AND attgenerated = ''
-        AND coalesce(adbin, typdefaultbin)::text ~ 'funcid \\d{5}'
+        AND coalesce(adbin, typdefaultbin)::text ~ 'funcid (\\d{5}|2078 )'
       """;
 
   private static final String LIMIT_EXCEEDED_STATE = "54000";
@@ -157,7 +157,7 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
     }
   }
 
-  /** Returns those defaults of the omitted columns that call a function of the user. */
+  /** Returns those defaults of the omitted columns that call a function of the user, or change a setting. */
   List<String> listDefaultsWithUserCode(RowDryRun dryRun) throws SQLException {
     List<Column> columns = table.getLayout().getValueColumns();
     String[] names =

@@ -1,5 +1,6 @@
 package io.twofold.postgres;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -134,6 +135,54 @@ class UserCodeTest extends AttachedCluster {
     assertFails(createPut("defaulted", 1), ErrorCode.TYPE_MISMATCH, "catches an error");
     cluster.commit(new Operation.RowPut("defaulted", createKey(1), Map.of("tariff", Value.of(1))));
     assertThat(readRow("defaulted", 1)).containsEntry("fee", Value.of(3));
+  }
+
+  @Test
+  void settingsOfATriggerChangeNoOtherColumn() {
+    attachTables(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, due timestamp, weights float8[], term interval, day text,
+          starts timestamptz CHECK (starts::text NOT LIKE '%+00'));
+        """
+            + formatTrigger(
+                    """
+                    SET LOCAL timezone = 'Europe/Berlin'; SET LOCAL extra_float_digits = -3;
+                    SET intervalstyle = iso_8601; SET LOCAL datestyle = German; SET LOCAL role = pg_monitor;
+                    NEW.day = (NEW.due AT TIME ZONE 'UTC')::date
+                    """)
+                .replace("BEFORE INSERT", "BEFORE INSERT OR UPDATE"));
+    Map<String, Value> values =
+        Map.of(
+            "due", Value.of(Instant.parse("2026-01-01T23:30:00Z")),
+            "weights", Value.of("{0.1234567890123456}"),
+            "term", Value.of("1 day 02:00:00"));
+
+    cluster.commit(new Operation.RowPut("t", createKey(1), values));
+    cluster.commit(new Operation.RowUpdate("t", createKey(1), Map.of("day", Value.NULL)));
+
+    assertThat(readRow("t", 1))
+        .containsAllEntriesOf(values)
+        .containsEntry("day", Value.of("02.01.2026"));
+    // The row passes its check only in the trigger's time zone, which a flush does not have.
+    assertFails(createPut("t", 2, "starts", "2026-01-01T10:00:00Z"), ErrorCode.BOUND_VIOLATED, "t_starts_check");
+  }
+
+  @Test
+  void settingsOfADefaultChangeNoOtherColumn() {
+    attachTables(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, zone text DEFAULT set_config('timezone', 'Europe/Berlin', true),
+          due timestamp, times timestamptz[])
+        """);
+    Value due = Value.of(Instant.parse("2026-01-01T10:00:00Z"));
+
+    cluster.commit(
+        new Operation.RowPut(
+            "t", createKey(1), Map.of("due", due, "times", Value.of("{2026-01-01 10:00}"))));
+
+    assertThat(readRow("t", 1))
+        .containsEntry("due", due)
+        .containsEntry("times", Value.of("{\"2026-01-01 10:00:00+00\"}"));
   }
 
   @Test

@@ -67,6 +67,13 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
         AND coalesce(adbin, typdefaultbin)::text ~ 'funcid (\\d{5}|2078 )'
       """;
 
+  /** The column that an update of no column sets to itself. It fires the fewest triggers. */
+  private static final String COLUMN_WITHOUT_TRIGGER =
+      """
+      SELECT quote_ident(attname) FROM pg_attribute WHERE attrelid = ?::regclass AND attnum > 0 AND attgenerated = ''
+      ORDER BY (SELECT count(*) FROM pg_trigger WHERE tgrelid = attrelid AND attnum = ANY (tgattr)), attnum LIMIT 1
+      """;
+
   private static final String LIMIT_EXCEEDED_STATE = "54000";
 
   private record State(String version, boolean isCurrent, boolean isFull, boolean hasTriggers) {}
@@ -240,8 +247,8 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
         expressions,
         write::addParameter);
     if (expressions.isEmpty()) {
-      String keyName = quoteName(table.getLayout().getKeyColumns().getFirst().name());
-      expressions.put(keyName, keyName);
+      String name = session.queryStrings(COLUMN_WITHOUT_TRIGGER, getCopyName()).getFirst();
+      expressions.put(name, name);
     }
     return readRow(
         write.runWrite(

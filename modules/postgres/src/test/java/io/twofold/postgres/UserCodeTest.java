@@ -186,6 +186,26 @@ class UserCodeTest extends AttachedCluster {
   }
 
   @Test
+  void updateFiresTheTriggersOfTheColumnsThatItNames() {
+    attachTables(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, speed int, report_count int); INSERT INTO t VALUES (1, 90, 0);
+        CREATE FUNCTION reject_update() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''immutable''; END';
+        CREATE TRIGGER protect_id BEFORE UPDATE OF id ON t FOR EACH ROW EXECUTE FUNCTION reject_update();
+        """
+            + formatTrigger("NEW.report_count = OLD.report_count + 1")
+                .replace("BEFORE INSERT", "BEFORE UPDATE OF speed"));
+
+    cluster.commit(
+        new Operation.RowExpressionUpdate(
+            "t", createKey(1), Map.of(), Map.of("speed", "math.greatest(speed, 41)"), Map.of(), "speed > 0"));
+    cluster.commit(
+        new Operation.RowExpressionUpdate("t", createKey(1), Map.of(), Map.of(), Map.of(), "speed > 0"));
+
+    assertThat(readRow("t", 1)).containsEntry("report_count", Value.of(1));
+  }
+
+  @Test
   void caughtErrorInTheDataAbortsNothing() {
     attachTables(
         """

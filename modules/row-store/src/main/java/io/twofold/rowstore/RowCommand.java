@@ -1,5 +1,8 @@
 package io.twofold.rowstore;
 
+import io.twofold.transaction.expression.BoundExpression;
+import io.twofold.rowstore.format.DryRunColumns;
+import java.util.BitSet;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
 import io.twofold.rowstore.format.EncodedValues;
@@ -318,6 +321,21 @@ final class RowCommand {
 
   WriteKind getWriteKind() {
     return openArguments().readEnum(WRITE_KINDS);
+  }
+
+  /** Returns the value indexes of the columns that a write names, also by an expression. */
+  BitSet listWrittenIndexes() {
+    BitSet indexes = DryRunColumns.listIndexes(values);
+    if (getType() == Type.EXPRESSION_UPDATE) {
+      ByteReader arguments = openArguments();
+      new EncodedValues().readList(arguments);
+      arguments.readOptional(BoundExpression::decode);
+      for (int remaining = arguments.readVarintAsInt(); remaining > 0; remaining--) {
+        indexes.set(arguments.readVarintAsInt());
+        BoundExpression.decode(arguments);
+      }
+    }
+    return indexes;
   }
 
   /** Returns the values of a write, or the deltas of an add. */

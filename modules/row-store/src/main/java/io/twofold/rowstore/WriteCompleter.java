@@ -50,10 +50,7 @@ final class WriteCompleter {
       byte[] afterImage)
       throws Rejection {
     boolean isWholeRow = oldRow == null || isPut(command);
-    BitSet writtenIndexes = DryRunColumns.listIndexes(command.getValues());
-    if (!isWholeRow) {
-      addChangedIndexes(layout, requireNonNull(oldRow), afterImage, writtenIndexes);
-    }
+    BitSet writtenIndexes = command.listWrittenIndexes();
     byte[] row =
         convertCopiedTypes(layout, command, oldRow, roundReals(layout, afterImage, writtenIndexes));
     DryRunColumns columns = layout.getDryRunColumns();

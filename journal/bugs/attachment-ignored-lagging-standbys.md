@@ -16,3 +16,4 @@ A documented limit of 0.6.0, which `verify` first met.
 **Limit.** A disconnected standby is invisible, and a failover between an attachment's record and its second wait still stops the shards. To replay there, the catalog would have to identify the guard that the standby has.
 
 The first version omitted a standby in the state `catchup` (`last8-1`, found by a tester of the fixes): `standbyThatIsCatchingUpIsAwaited`.
+The primary does not show [a cascading standby](attachment-ignored-a-cascading-standby.md).

@@ -16,4 +16,4 @@ The probe of a unique index skips through the spellings of a number. For other t
 **Cost.** Comparisons that were right with the printed text are now refused: any of a range, `tsvector` or `citext`, a lookup of an `interval` or `jsonb`, and one that continues after a number without a recorded scale.
 A restored column refuses spellings that PostgreSQL accepted, such as `10:00` for a `time`. The catalog has a new field, behind the gate `PRINTED_TYPES`.
 
-**Limits.** The catalog of a table that 0.6.0 attached cannot tell an enum from a rare extension's type, which then compares as text. Duplicates that a unique index of 0.6.0 has already admitted stay.
+**Limits.** The catalog of a table that 0.6.0 attached cannot tell an enum from a rare extension's type [until the finalization](earlier-attachment-compared-a-range-as-text.md). Duplicates that a unique index of 0.6.0 has already admitted stay.

@@ -57,6 +57,14 @@ public record SqlTraits(
     return type.isEmpty() && !comparedType.isEmpty();
   }
 
+  /**
+   * Returns whether the column has a user's type that counts as an enum. Before cluster version 7,
+   * an attachment recorded every such type like that.
+   */
+  public boolean isComparedAsEnum() {
+    return comparedType.isEmpty() && type.contains(".") && !type.startsWith("pg_catalog.");
+  }
+
   /** Returns the traits of the column's copy in a table that Twofold creates itself. */
   public SqlTraits toCopy() {
     return NONE.withComparedType(getComparedType());
@@ -170,6 +178,31 @@ public record SqlTraits(
                         .map(original -> original.traits().toCopy())
                         .orElse(NONE))
                 : column);
+  }
+
+  /**
+   * Returns the next version, in which each column of a table that {@link #isComparedAsEnum} has the
+   * entry of its type in {@code comparedTypes}, or else {@code catalog}.
+   */
+  public static Catalog addComparedTypes(
+      Catalog catalog, int tableId, Map<String, String> comparedTypes) {
+    Map<String, Catalog.Table> tables = new LinkedHashMap<>(catalog.tables());
+    tables.replaceAll(
+        (name, table) ->
+            table.id() == tableId
+                ? table.withSchema(
+                    table.schema().mapColumns(column -> addComparedType(column, comparedTypes)))
+                : table);
+    return tables.equals(catalog.tables())
+        ? catalog
+        : catalog.withTables(catalog.version() + 1, tables);
+  }
+
+  private static Column addComparedType(Column column, Map<String, String> comparedTypes) {
+    SqlTraits traits = column.traits();
+    return traits.isComparedAsEnum()
+        ? column.withTraits(traits.withComparedType(comparedTypes.getOrDefault(traits.type(), "")))
+        : column;
   }
 
   /** Returns {@code schema} as an application would define it. */

@@ -466,6 +466,7 @@ public final class Node implements AutoCloseable {
         services.add(catalogPublisher.createService());
         services.add(importService.createService());
         services.add(new Detacher(schemaChanger).createService());
+        services.add(ComparedTypeRecorder.createService(schemaChanger));
         services.add(archive.getLeaderService());
       }
       case COORDINATOR -> {

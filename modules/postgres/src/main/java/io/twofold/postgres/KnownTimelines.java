@@ -3,18 +3,25 @@ package io.twofold.postgres;
 import io.twofold.rowstore.external.ServerTimeline;
 import java.sql.SQLException;
 import java.util.Map;
-import java.util.Set;
+import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The highest timeline that a node knows of each PostgreSQL system. Thread-safe. */
 final class KnownTimelines {
-  /** Some managed services have no WAL functions, and some roles no privilege for them. */
-  private static final Set<String> UNSUPPORTED_STATES = Set.of("0A000", "42501", "42883", "55000");
+  /**
+   * The expressions for the timeline, in the order in which they are tried. Until the first
+   * checkpoint after a promotion, only the control file's recovery point has the new timeline. That
+   * checkpoint clears it, so it is read first.
+   */
+  private static final List<String> TIMELINE_EXPRESSIONS =
+      List.of(
+          "('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8",
+          "greatest((pg_control_recovery()).min_recovery_end_timeline, (pg_control_checkpoint()).timeline_id)");
 
   private static final String QUERY =
       """
-      SELECT concat(current_setting('twofold.system_identifier', true), '/', oid), left(pg_walfile_name(pg_current_wal_lsn()), 8)
+      SELECT concat(current_setting('twofold.system_identifier', true), '/', oid), %s
       FROM pg_database WHERE datname = current_database()
       """;
 
@@ -26,19 +33,9 @@ final class KnownTimelines {
    * primary.
    */
   @Nullable ServerTimeline checkSession(SqlSession session) throws SQLException {
-    ServerTimeline timeline;
-    try {
-      timeline =
-          session
-              .query(
-                  QUERY,
-                  row -> new ServerTimeline(row.getString(1), Long.parseLong(row.getString(2), 16)))
-              .getFirst();
-    } catch (SQLException e) {
-      if (UNSUPPORTED_STATES.contains(String.valueOf(e.getSQLState()))) {
-        return null;
-      }
-      throw e;
+    ServerTimeline timeline = queryTimeline(session);
+    if (timeline == null) {
+      return null;
     }
     raiseMinimum(timeline);
     if (isOutdated(timeline)) {
@@ -48,6 +45,23 @@ final class KnownTimelines {
     }
     latestSystemId = timeline.systemId();
     return timeline;
+  }
+
+  private static @Nullable ServerTimeline queryTimeline(SqlSession session) throws SQLException {
+    for (String expression : TIMELINE_EXPRESSIONS) {
+      try {
+        return session
+            .query(
+                QUERY.formatted(expression),
+                row -> new ServerTimeline(row.getString(1), row.getLong(2)))
+            .getFirst();
+      } catch (SQLException e) {
+        if (!SqlFailures.isUnavailableFunction(e)) {
+          throw e;
+        }
+      }
+    }
+    return null;
   }
 
   void raiseMinimum(ServerTimeline timeline) {

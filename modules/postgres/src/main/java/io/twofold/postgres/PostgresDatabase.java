@@ -216,7 +216,9 @@ public final class PostgresDatabase implements RowDatabase {
   public void waitForStandbys() throws DatabaseException {
     runOnPooledSession(
         session -> {
-          new Standbys(session).waitForCommits();
+          Standbys standbys = new Standbys(session);
+          standbys.waitForCommits();
+          standbys.waitForListedHosts(url);
           return session;
         });
   }
@@ -324,6 +326,19 @@ public final class PostgresDatabase implements RowDatabase {
               return change;
             })
         .orElse(null);
+  }
+
+  @Override
+  public Map<String, String> readComparedTypes(String foundingId, String name)
+      throws DatabaseException {
+    return runOnPooledSession(
+        session -> {
+          session.selectCluster(foundingId);
+          String schemaName = RecordedCatalog.querySchemaName(session, foundingId);
+          return new TableInspector(
+                  session, foundingId, SqlSession.qualifyName(schemaName, name), name)
+              .readComparedTypes();
+        });
   }
 
   @Override

@@ -141,6 +141,21 @@ final class PostgresUrl {
     }
   }
 
+  /** Returns the hosts other than the last one that was the primary. */
+  List<String> listOtherHosts() {
+    String primary = hosts.get(primaryIndex);
+    return hosts.stream().filter(host -> !host.equals(primary)).toList();
+  }
+
+  /** Connects to a standby on {@code host}. {@code timeoutSeconds} limits each step and statement. */
+  Connection openStandbyConnection(String host, int timeoutSeconds) throws SQLException {
+    Properties login = createLoginProperties(host);
+    PGProperty.TARGET_SERVER_TYPE.set(login, "secondary");
+    PGProperty.CONNECT_TIMEOUT.set(login, timeoutSeconds);
+    PGProperty.SOCKET_TIMEOUT.set(login, timeoutSeconds);
+    return DriverManager.getConnection(formatJdbcUrl(host), login);
+  }
+
   /** Limits each step of the login by {@code connectTimeout}. {@code host} may have a port. */
   Properties createLoginProperties(String host) throws SQLException {
     Properties login = (Properties) properties.clone();
@@ -178,7 +193,7 @@ final class PostgresUrl {
     try {
       connection =
           DriverManager.getConnection(
-              "jdbc:postgresql://" + host + "/" + databaseName, createLoginProperties(host));
+              formatJdbcUrl(host), createLoginProperties(host));
     } catch (SQLException e) {
       throw isTlsImplied(host) && TLS_FAILURE_STATES.contains(String.valueOf(e.getSQLState()))
           ? new SQLException("%s (%s)".formatted(e.getMessage(), TLS_REMEDY), e.getSQLState(), e)
@@ -186,6 +201,10 @@ final class PostgresUrl {
     }
     connection.setNetworkTimeout(Runnable::run, Math.max(0, socketTimeoutMs));
     return connection;
+  }
+
+  private String formatJdbcUrl(String host) {
+    return "jdbc:postgresql://" + host + "/" + databaseName;
   }
 
   private void addOption(String option) {

@@ -68,6 +68,11 @@ final class SqlFailures {
     return "53300".equals(failure.getSQLState());
   }
 
+  /** Some managed services have no WAL functions, and some roles no privilege for them. */
+  static boolean isUnavailableFunction(SQLException failure) {
+    return Set.of("0A000", "42501", "42883", "55000").contains(String.valueOf(failure.getSQLState()));
+  }
+
   static boolean isLockTimeout(SQLException failure) {
     return "55P03".equals(failure.getSQLState());
   }

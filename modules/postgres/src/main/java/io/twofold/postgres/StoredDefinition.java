@@ -1,5 +1,6 @@
 package io.twofold.postgres;
 
+import io.twofold.model.TableSchema;
 import io.twofold.model.Column;
 import io.twofold.model.SqlTraits;
 import java.util.ArrayList;
@@ -59,6 +60,15 @@ final class StoredDefinition {
     for (String name : names.isEmpty() ? keyNames : names) {
       changeTraits(name, reason, SqlTraits::withCheck);
     }
+  }
+
+  /** The partition key is the first column of the primary key, which must exist. */
+  TableSchema toSchema(String tableName) {
+    return new TableSchema(
+        tableName,
+        keyNames.subList(0, 1),
+        keyNames.subList(1, keyNames.size()),
+        List.copyOf(columns.values()));
   }
 
   List<String> listColumnNames(List<Integer> numbers) {

@@ -1,5 +1,6 @@
 package io.twofold.postgres;
 
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.joining;
 
 import io.twofold.model.Catalog;
@@ -185,12 +186,7 @@ final class TableInspector {
   TableSchema readSchema() throws SQLException {
     StoredDefinition stored = readDefinition(true, Set.of());
     requireNone(stored.violations);
-    List<String> keyNames = stored.keyNames;
-    return new TableSchema(
-        name,
-        keyNames.subList(0, 1),
-        keyNames.subList(1, keyNames.size()),
-        List.copyOf(stored.columns.values()));
+    return stored.toSchema(name);
   }
 
   /** Is {@link #readSchema} for what all nodes of a cluster with {@code clusterVersion} serve. */
@@ -208,6 +204,15 @@ final class TableInspector {
       FeatureGate.requireEnabled(Feature.COLUMN_TYPES, clusterVersion);
     }
     return older;
+  }
+
+  /** Implements {@link io.twofold.rowstore.external.RowDatabase#readComparedTypes}. */
+  Map<String, String> readComparedTypes() throws SQLException {
+    StoredDefinition stored = new StoredDefinition(List.of());
+    new ColumnInspector(session, qualifiedName, stored).readColumns(false);
+    return stored.columns.values().stream()
+        .map(Column::traits)
+        .collect(toMap(SqlTraits::type, SqlTraits::comparedType, (first, _) -> first));
   }
 
   /** Returns whether an attachment under any cluster version yields {@code schema}. */

@@ -1,5 +1,6 @@
 package io.twofold.postgres;
 
+import io.twofold.model.TableSchema;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -55,6 +56,42 @@ class OrdinaryTypesTest extends TestServer {
     if (cluster != null) {
       cluster.close();
     }
+  }
+
+  @Test
+  void rangeOfAnEarlierAttachmentIsNotComparedAsText() {
+    url = createDatabase();
+    runSql(
+        url,
+        """
+        CREATE TYPE state AS ENUM ('open'); CREATE TYPE span AS RANGE (subtype = numeric);
+        CREATE TABLE t (id int8 PRIMARY KEY, state state, span span, spans span[]);
+        INSERT INTO t VALUES (1, 'open', '[1,2)', '{}')
+        """);
+    cluster = RowCluster.createOnPostgres(1, url);
+    // Before cluster version 7 an attachment recorded no compared type.
+    cluster.resultMapper =
+        (name, result) ->
+            name.equals("attachTable")
+                ? ((TableSchema) result)
+                    .mapColumns(column -> column.withTraits(column.traits().withComparedType("")))
+                : result;
+    cluster.changeSchema(new SchemaChange.AttachTable("t"));
+    cluster.world.runFor(3_000);
+
+    assertThat(checkColumn("span", "[1.0,2)")).isEqualTo(Status.INVALID);
+    assertThat(checkColumn("spans", "{}")).isEqualTo(Status.INVALID);
+    assertThat(checkColumn("state", "open")).isEqualTo(Status.COMMITTED);
+    cluster.commit(new Operation.RowUpdate("t", KEY, Map.of("span", Value.of("[3,4)"))));
+    cluster.waitUntilFlushed();
+  }
+
+  private Status checkColumn(String name, String text) {
+    return cluster
+        .execute(
+            List.of(
+                new Operation.RowCheck("t", KEY, null, Map.of(name, Value.of(text)), Map.of(), Map.of())))
+        .status();
   }
 
   @Test

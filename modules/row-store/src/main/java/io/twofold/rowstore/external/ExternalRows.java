@@ -265,6 +265,12 @@ public final class ExternalRows implements ExternalStore {
     return submit(database, () -> database.planAttachment(foundingId.get(), names));
   }
 
+  /** See {@link RowDatabase#readComparedTypes}. Only a cluster with one server attaches tables. */
+  public CompletableFuture<Map<String, String>> readComparedTypes(String name) {
+    RowDatabase database = servers.getFirst().database();
+    return submit(database, () -> database.readComparedTypes(foundingId.get(), name));
+  }
+
   public CompletableFuture<List<Long>> fetchNextValues(SequenceRequest request) {
     if (Feature.LOGGED_SEQUENCES.isEnabledAt(timerLoop.getClusterVersion())) {
       return sequences.fetchNextValues(request);

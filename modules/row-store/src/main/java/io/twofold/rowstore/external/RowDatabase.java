@@ -281,6 +281,15 @@ public interface RowDatabase extends AutoCloseable {
     return null;
   }
 
+  /**
+   * Returns, by the name of each user's type in a table's columns, the {@link
+   * io.twofold.model.SqlTraits#comparedType} that an attachment would record now.
+   */
+  default Map<String, String> readComparedTypes(String foundingId, String name)
+      throws DatabaseException {
+    return Map.of();
+  }
+
   /** Returns whether a table differs from its record, or has none. Changes nothing. */
   boolean isTableChanged(String foundingId, Catalog.Table table) throws DatabaseException;
 

@@ -1,5 +1,7 @@
 package io.twofold.postgres;
 
+import static java.util.Objects.requireNonNull;
+import io.twofold.model.Catalog;
 import static io.twofold.postgres.SqlSession.quoteText;
 
 import io.twofold.model.AttachmentPlan;
@@ -30,6 +32,9 @@ final class AttachmentPlanner {
 
   private static final String LACKS_DEFAULT_PARTITION =
       "SELECT FROM pg_partitioned_table WHERE partrelid = ?::regclass AND partdefid = 0 AND partstrat <> 'h'";
+
+  /** With its suffix, a default partition's name then has PostgreSQL's maximum length. */
+  private static final int MAX_PARTITION_STEM_LENGTH = 47;
 
   private final ClusterTables tables;
   private final SqlSession session;
@@ -101,6 +106,7 @@ final class AttachmentPlanner {
       definitions.put(name, planTable(plan, name));
     }
     plan.getIndexes().forEach(index -> checkColumnTypes(plan, index, definitions));
+    usableNames.forEach(name -> checkCatalogLimits(plan, name, requireNonNull(definitions.get(name))));
     return plan;
   }
 
@@ -201,7 +207,9 @@ final class AttachmentPlanner {
 
   /** The partition stays after the detachment if it has rows. */
   private Alteration createDefaultPartition(String name) {
-    String partition = tables.qualifyName("%.47s_twofold_default".formatted(name));
+    String stem =
+        name.length() <= MAX_PARTITION_STEM_LENGTH ? name : "%.38s_%08x".formatted(name, name.hashCode());
+    String partition = tables.qualifyName(stem + "_twofold_default");
     return new Alteration(
         name,
         "default partition",
@@ -210,6 +218,22 @@ final class AttachmentPlanner {
             + quoteText(
                 "BEGIN IF NOT EXISTS (SELECT FROM %1$s) THEN DROP TABLE %1$s; END IF; END"
                     .formatted(partition)));
+  }
+
+  private static void checkCatalogLimits(GroupPlan plan, String name, StoredDefinition stored) {
+    if (!stored.violations.isEmpty()) {
+      return;
+    }
+    try {
+      Catalog catalog = Catalog.EMPTY.apply(new SchemaChange.CreateTable(stored.toSchema(name)));
+      for (SchemaChange.AddIndex index : plan.getIndexes()) {
+        if (index.table().equals(name)) {
+          catalog = catalog.apply(new SchemaChange.AddIndex(name, index.name(), index.columns(), false, null));
+        }
+      }
+    } catch (TwofoldException e) {
+      plan.addRefusal(name, e.getError().message());
+    }
   }
 
   /** Twofold compares the stored forms of values. */

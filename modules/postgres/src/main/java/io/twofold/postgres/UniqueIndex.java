@@ -1,7 +1,5 @@
 package io.twofold.postgres;
 
-import static io.twofold.postgres.SqlSession.quoteText;
-
 import java.sql.SQLException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * because the flushes of two shards would both fail on a swap of values.
  *
  * @param constraintDefinition null for an index without a constraint
+ * @param propertiesSql the statements that restore what the definitions omit, each after a semicolon
  * @param defect why Twofold cannot enforce it, or null
  */
 record UniqueIndex(
@@ -21,7 +20,7 @@ record UniqueIndex(
     List<String> columns,
     String definition,
     @Nullable String constraintDefinition,
-    @Nullable String comment,
+    String propertiesSql,
     @Nullable String defect) {
   private static final String QUERY =
       TableInspector.WITH_FAMILY
@@ -30,7 +29,13 @@ record UniqueIndex(
             ARRAY(SELECT attname::text FROM unnest((indkey::int2[])[0:indnkeyatts - 1]) WITH ORDINALITY k(number, ordinal)
               JOIN pg_attribute ON attrelid = indrelid AND attnum = number ORDER BY ordinal),
             pg_get_indexdef(indexrelid), pg_get_constraintdef(c.oid),
-            coalesce(obj_description(c.oid, 'pg_constraint'), obj_description(indexrelid, 'pg_class')),
+            concat(
+              CASE WHEN c.oid NOTNULL AND i.relkind = 'i'
+                THEN '; ALTER INDEX ' || indexrelid::regclass || ' SET (' || array_to_string(i.reloptions, ', ') || ')' END,
+              CASE WHEN indisclustered THEN '; ALTER TABLE ' || indrelid::regclass || ' CLUSTER ON ' || quote_ident(i.relname) END,
+              '; COMMENT ON INDEX ' || indexrelid::regclass || ' IS ' || quote_literal(obj_description(indexrelid, 'pg_class')),
+              '; COMMENT ON CONSTRAINT ' || quote_ident(conname) || ' ON ' || indrelid::regclass
+                || ' IS ' || quote_literal(obj_description(c.oid, 'pg_constraint'))),
             CASE
               WHEN indexprs NOTNULL OR indpred NOTNULL THEN 'has an expression or a WHERE clause'
               WHEN indnullsnotdistinct THEN 'is NULLS NOT DISTINCT'
@@ -85,20 +90,13 @@ record UniqueIndex(
             ? creation
             : "ALTER TABLE %s ADD CONSTRAINT %s %s"
                 .formatted(relation, quotedName, constraintDefinition);
-    String commentTarget =
-        constraintDefinition == null
-            ? "INDEX " + qualifiedName
-            : "CONSTRAINT %s ON %s".formatted(quotedName, relation);
     return new Alteration(
         table,
         table,
         "",
         subject(),
         formatDrop() + "; " + creation.replaceFirst("^CREATE UNIQUE ", "CREATE "),
-        "DROP INDEX IF EXISTS %s; %s".formatted(qualifiedName, restoration)
-            + (comment == null
-                ? ""
-                : "; COMMENT ON %s IS %s".formatted(commentTarget, quoteText(comment))),
+        "DROP INDEX IF EXISTS %s; %s%s".formatted(qualifiedName, restoration, propertiesSql),
         "",
         indexName);
   }

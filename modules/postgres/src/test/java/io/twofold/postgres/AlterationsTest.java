@@ -1,5 +1,7 @@
 package io.twofold.postgres;
 
+import static java.util.stream.Collectors.joining;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -93,6 +95,56 @@ class AlterationsTest extends TestServer {
                     new SchemaChange.AlterAndAttachTables(List.of("depots", "drivers"))))
         .hasMessageContainingAll("0 of 2 tables", "links it to table shifts");
     assertThat(runSql(url, DEFINITIONS)).isEqualTo(originalDefinitions);
+  }
+
+  @Test
+  void uniqueIndexReturnsWithItsOptionsAndComments() {
+    runSql(
+        url,
+        """
+        ALTER TABLE notes ADD title int CONSTRAINT one_title UNIQUE WITH (fillfactor = 70), CLUSTER ON one_title;
+        COMMENT ON INDEX one_title IS 'of the index'; COMMENT ON CONSTRAINT one_title ON notes IS 'of the constraint'
+        """);
+    String properties =
+        """
+        SELECT concat(reloptions, indisclustered, obj_description(indexrelid, 'pg_class'), '/', obj_description(c.oid, 'pg_constraint'))
+        FROM pg_constraint c JOIN pg_index ON indexrelid = conindid JOIN pg_class i ON i.oid = conindid WHERE conname = 'one_title'
+        """;
+    List<String> original = runSql(url, properties);
+
+    cluster.changeSchema(new SchemaChange.AlterAndAttachTables(List.of("notes")));
+    cluster.changeSchema(new SchemaChange.DetachTable("notes"));
+
+    assertThat(runSql(url, properties)).hasSize(1).isEqualTo(original);
+  }
+
+  @Test
+  void tablesWhoseLongNamesBeginAlikeGetTheirOwnDefaultPartitions() {
+    List<String> names = List.of("t".repeat(50) + "_north", "t".repeat(50) + "_south");
+    names.forEach(
+        name -> runSql(url, "CREATE TABLE %s (id int PRIMARY KEY) PARTITION BY RANGE (id)".formatted(name)));
+
+    assertThat(cluster.changeSchema(new SchemaChange.AlterAndAttachTables(names)).tables())
+        .containsOnlyKeys(names);
+  }
+
+  @Test
+  void planRefusesWhatTheCatalogCannotHold() {
+    runSql(
+        url,
+        "CREATE TABLE \"two words\" (id int PRIMARY KEY); CREATE TABLE wide (id int PRIMARY KEY%s)"
+            .formatted(
+                IntStream.range(0, 17).mapToObj(", code_%d int UNIQUE"::formatted).collect(joining())));
+
+    AttachmentPlan plan =
+        cluster.cluster.waitFor(
+            "the plan arrives", cluster.getService().planAttachment(List.of("two words", "wide")));
+
+    assertThat(plan.groups())
+        .extracting(group -> group.refusals().toString())
+        .satisfiesExactly(
+            refusals -> assertThat(refusals).contains("must match"),
+            refusals -> assertThat(refusals).contains("more than 16 indexes"));
   }
 
   @Test

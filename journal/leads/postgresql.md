@@ -1,0 +1,29 @@
+# Leads about PostgreSQL
+
+Unproved suspicions about 0.6.0 and its fixes, and what became of each.
+
+| Lead | State |
+|---|---|
+| A subscription writes a partitioned table while the cluster is stopped | [Fixed](../bugs/writes-bypassed-the-guard-of-a-partitioned-table.md) |
+| A partition is attached or detached during a snapshot of 17 tables | [Fixed](../bugs/snapshot-lost-the-rows-of-a-dropped-partition.md). By reading: each read compares the whole list of partitions. |
+| A check with a cast to text depends on the time zone | [Fixed](../bugs/check-in-another-time-zone-failed-a-flush.md) |
+| A partition's own check on the whole row is neither refused nor copied | [Fixed](../bugs/partitions-check-without-a-column-was-attached.md) |
+| A unique index with `bpchar_ops` ignores trailing spaces | [Fixed](../bugs/unique-index-with-another-equality-was-adopted.md) |
+| A `real` column references a `double precision` key | [Fixed](../bugs/foreign-key-across-a-cast-lost-its-parent.md) |
+| A foreign key stays `NOT VALID` after one of its tables is attached again | [Fixed](../bugs/violated-foreign-key-returned-wrongly.md) |
+| A table with another key type is created under a detached parent's name | [Fixed](../bugs/foreign-key-was-lost-when-its-parent-returned.md). By reading: linking the parent compares the types. |
+| A detachment loses a unique constraint's options, and moves its comment | [Fixed](../bugs/unique-index-returned-without-its-options.md) |
+| A default outside its column's bound is refused | [Fixed](../bugs/default-outside-its-bound-was-refused.md) |
+| `--dry-run` accepts an invalid name, or too many constraints | [Fixed](../bugs/plan-accepted-what-the-catalog-refuses.md) |
+| A trigger's `current_schema()` is `pg_catalog` | [Fixed](../bugs/dry-run-had-the-wrong-current-schema.md) |
+| A trigger's `pg_typeof(NEW)` is the copy's name | PGTYPEOF |
+| A dry run's copy needs the right to create in an index's tablespace | [Fixed](../bugs/copy-needed-a-privilege-on-a-tablespace.md) |
+| `session_replication_role = replica` skips the copy's triggers | [Fixed](../bugs/replica-role-skipped-adopted-triggers.md) |
+| Before version 18, a partitioned table's violated foreign key cannot return | [Fixed](../bugs/violated-foreign-key-returned-wrongly.md) |
+| Two long table names give one name for their default partitions | [Fixed](../bugs/default-partitions-shared-a-name.md) |
+| A detachment moves a sequence off its steps | [Fixed](../bugs/detachment-moved-a-sequence-off-its-steps.md) |
+| A restore drops the constant default of an enum or `jsonb` | [Fixed](../bugs/equal-values-differed-as-text.md), for attachments from cluster version 7 on |
+| A sequence within a text default, as in `'INV-' \|\| nextval(...)`, is neither drawn from nor moved | No bug: its value cannot be derived from the column's, and [the manual](../../docs/operations/postgresql-schemas.md#defaults-and-sequences) says so. |
+| Sessions inherit `array_nulls = off` | [Fixed](../bugs/null-element-became-text.md) |
+| An attachment does not await a cascading standby | [Fixed](../bugs/attachment-ignored-a-cascading-standby.md) for the hosts of the URL. Open for others. |
+| A dry run misses an error that is caught at planning | [Fixed](../bugs/error-caught-at-planning-was-not-observed.md) |

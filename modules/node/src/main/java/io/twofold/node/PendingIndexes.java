@@ -1,5 +1,8 @@
 package io.twofold.node;
 
+import io.twofold.model.Role;
+import java.util.HashSet;
+import java.util.Set;
 import io.twofold.model.Catalog;
 import io.twofold.model.CollectionIndexChanges;
 import io.twofold.model.ErrorCode;
@@ -113,29 +116,49 @@ record PendingIndexes(
 
   /**
    * Checks the constraints that an attachment of {@code stores} has made pending, one at a time.
-   * Fails with BOUND_VIOLATED at the first that the data violates.
+   * Fails with BOUND_VIOLATED at the first that the data violates. A foreign key whose other table
+   * is stopped stays pending until that table's attachment.
    */
   static CompletableFuture<Catalog> revalidateConstraints(
       SchemaChanger changer, Catalog catalog, Predicate<StoreName> stores) {
+    return revalidateConstraints(changer, catalog, stores, new HashSet<>());
+  }
+
+  private static CompletableFuture<Catalog> revalidateConstraints(
+      SchemaChanger changer, Catalog catalog, Predicate<StoreName> stores, Set<StoreName> stoppedTables) {
     for (StoreName store : catalog.listStores()) {
       for (Index index : store.getIndexes(catalog).definitions()) {
-        String parent = index.parentTable();
-        if (index.phase() == Phase.REVALIDATING
-            && (parent == null || catalog.tables().containsKey(parent))
-            && (stores.test(store) || (parent != null && stores.test(StoreName.ofTable(parent))))) {
-          return new PendingIndexes(
-                  changer, changer.gateway()::submitPoll, store, store.getId(catalog), index, false)
-              .settleIndex(catalog)
-              .exceptionallyCompose(
-                  failure ->
-                      isUndone(failure)
-                          ? changer.fetchCatalog()
-                          : CompletableFuture.failedFuture(failure))
-              .thenCompose(current -> revalidateConstraints(changer, current, stores));
+        String parentName = index.parentTable();
+        StoreName parent = parentName == null ? store : StoreName.ofTable(parentName);
+        StoreName other = stores.test(store) ? parent : store;
+        if (index.phase() != Phase.REVALIDATING
+            || !parent.existsIn(catalog)
+            || !(stores.test(store) || stores.test(parent))
+            || stoppedTables.contains(other)) {
+          continue;
         }
+        return (stores.test(other)
+                ? CompletableFuture.completedFuture(false)
+                : changer.externalStores().isChanged(Role.ROW, catalog, other.name()))
+            .thenCompose(
+                isStopped ->
+                    isStopped && stoppedTables.add(other)
+                        ? CompletableFuture.completedFuture(catalog)
+                        : revalidateIndex(changer, catalog, store, index))
+            .thenCompose(current -> revalidateConstraints(changer, current, stores, stoppedTables));
       }
     }
     return CompletableFuture.completedFuture(catalog);
+  }
+
+  private static CompletableFuture<Catalog> revalidateIndex(
+      SchemaChanger changer, Catalog catalog, StoreName store, Index index) {
+    return new PendingIndexes(
+            changer, changer.gateway()::submitPoll, store, store.getId(catalog), index, false)
+        .settleIndex(catalog)
+        .exceptionallyCompose(
+            failure ->
+                isUndone(failure) ? changer.fetchCatalog() : CompletableFuture.failedFuture(failure));
   }
 
   private static boolean isUndone(Throwable failure) {

@@ -100,6 +100,26 @@ class ReattachedConstraintTest extends TestServer {
   }
 
   @Test
+  void linkedTablesThatAreBothStoppedAreAcceptedInTurn() {
+    runSql(
+        url,
+        "ALTER TABLE depots DISABLE TRIGGER ALL; ALTER TABLE vehicles DISABLE TRIGGER ALL; DELETE FROM depots");
+    cluster.world.runFor(3_000);
+
+    cluster.waitForChange(ATTACH_DEPOTS);
+    assertThat(listPendingNames()).containsExactly("by_depot");
+    assertThatThrownBy(() -> cluster.waitForChange(ATTACH_VEHICLES))
+        .hasMessageContaining("no key of table depots");
+
+    runSql(
+        url,
+        "ALTER TABLE depots DISABLE TRIGGER ALL; ALTER TABLE vehicles DISABLE TRIGGER ALL; INSERT INTO depots VALUES (1)");
+    cluster.world.runFor(3_000);
+    cluster.waitForChange(new SchemaChange.AttachAllTables(true));
+    assertThat(listPendingNames()).isEmpty();
+  }
+
+  @Test
   void restoredParentForgetsItsDetachedChild(@TempDir Path directory) throws IOException {
     cluster.changeSchema(new SchemaChange.DetachTable("vehicles"));
     try (RowCluster restored = RowCluster.createSimulated(2, 0)) {

@@ -1,5 +1,6 @@
 package io.twofold.postgres;
 
+import java.sql.SQLException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
@@ -95,6 +96,59 @@ class TextHeldEqualityTest extends AttachedCluster {
         .containsEntry("state", Value.of("open"))
         .containsEntry("details", Value.of("{\"a\": 1}"));
     assertUniqueIndexRefused("rate");
+  }
+
+  @Test
+  void restoredUniqueIndexAdmitsValuesAsPostgresPrintsThem(@TempDir Path directory)
+      throws IOException {
+    attachTables(
+        "CREATE TABLE t (id int PRIMARY KEY, due timetz); INSERT INTO t VALUES (1, '10:00+01')");
+    cluster.changeSchema(SchemaChange.AddIndex.ofUnique("t", "by_due", List.of("due")));
+    try (RowCluster source = cluster) {
+      cluster = RowCluster.createSimulated(2, 0);
+      cluster.restore(source.takeBackup(directory, () -> {}));
+    }
+    cluster.world.runFor(2_000);
+
+    cluster.commit(createPut("t", 2, "due", "11:00:00+01"));
+    assertFails(createPut("t", 3, "due", "10:00:00+01"), ErrorCode.ALREADY_EXISTS, "by_due");
+    assertFails(createPut("t", 3, "due", "10:00+01"), ErrorCode.TYPE_MISMATCH, "prints it");
+  }
+
+  /** Each line has a type and its spellings. */
+  @Test
+  void canonicalOutputAgreesWithPostgres() throws SQLException {
+    String cases =
+        """
+        time with time zone|10:00+01|10:00:00+01:00|10:00:00-00|24:00:00.0-03:30|10:00:00.50+00:00:01|10:00:00-00:30
+        timestamp with time zone[]|{"2020-01-01 10:00:00+01"}|{"2020-01-01 24:00:00+00"}|{infinity,NULL}|{"0044-03-15 10:00:00+00 BC"}|{"02020-01-01 10:00:00+00"}
+        timestamp without time zone[]|{"2020-01-01 10:00:00.10"}|{"12020-01-01 10:00:00"}|{"2020-01-01 10:00:60"}|{2020-01-01}
+        bytea[]|{"\\\\xAB"}|{ab}|{""}
+        int4range|[1,2]|[1,1)|(,)|[,5)|(1,)|[-10,-9)|[9,10)|[01,2)|EMPTY|[1, 2)
+        int8range[]|{"[1,2)",empty}|{"(1,3)"}
+        daterange|[2020-01-01,2020-01-01]|[-infinity,infinity]|(-infinity,2020-01-01)|[infinity,infinity]|[infinity,infinity)|["0044-03-15 BC","0043-01-01 BC")
+        tsrange|[2020-01-01,2020-01-01]|["2020-01-01 00:00:00","2020-01-01 00:00:00")|(,infinity]|("2020-01-01 00:00:00","2020-01-01 00:00:00.5")
+        tstzrange|[2020-01-01 10:00+02,)|("2020-01-01 00:00:00+00","2020-01-01 00:00:00.5+00"]
+        int4multirange|{}|{empty}|{[1,2),[2,3)}|{[3,4),[1,2)}|{(,1),[2,)}|{[1,),[2,3)}|{[1,2),(,5)}
+        tsmultirange|{(,"2020-01-01 00:00:00"),("2020-01-01 00:00:00",)}|{(,"2020-01-01 00:00:00"],("2020-01-01 00:00:00",)}
+        tsvector||b a|'b' 'a'|'a' 'a'|'ab' 'b'|'a':2,1|'a':1D|'a':1A,1B|'a':9,10B|'a':20000|'it''s' 'a\\\\b' 'é' 'a b'|'\\a'
+        """;
+    try (SqlSession session = SqlSession.open(new PostgresUrl(createDatabase()))) {
+      for (String line : cases.lines().toList()) {
+        List<String> fields = List.of(line.split("\\|", -1));
+        TextHeldType type =
+            TextHeldType.findType(
+                Column.of("c", ColumnType.STRING)
+                    .withTraits(SqlTraits.NONE.withComparedType(fields.getFirst())));
+        for (String text : fields.subList(1, fields.size())) {
+          String printed =
+              session.queryStrings("SELECT ?::text::%s::text".formatted(type.getName()), text).getFirst();
+
+          assertThat(type.isCanonicalOutput(printed)).as(printed).isTrue();
+          assertThat(type.isCanonicalOutput(text)).as(text).isEqualTo(text.equals(printed));
+        }
+      }
+    }
   }
 
   @Test
@@ -232,10 +286,10 @@ class TextHeldEqualityTest extends AttachedCluster {
   @ExpectedToFail(
       value = "before cluster version 7, the catalog does not tell an enum from another type",
       withExceptions = MultipleFailuresError.class)
-  void rangeOfAnEarlierAttachmentIsNotComparedAsText() {
+  void copiedRangeOfAnEarlierAttachmentIsNotComparedAsText() {
     TextHeldType type =
         TextHeldType.findType(
-            Column.of("c", ColumnType.STRING).withTraits(SqlTraits.NONE.withType("public.span")));
+            Column.of("c", ColumnType.STRING).withTraits(SqlTraits.NONE.withComparedType("public.span")));
     String key = type.findKey("[1.0,2)");
 
     assertAll(() -> assertThat(key).isNull());

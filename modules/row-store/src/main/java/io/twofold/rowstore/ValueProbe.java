@@ -50,11 +50,14 @@ final class ValueProbe {
       if (type != null && type.hasVariableScale()) {
         numericPositions.set(position, !index.hasSortKey(position));
         values.set(position, shortenNumber(values.get(position)));
-      } else if (type != null && !type.hasOneSpelling(column.traits())) {
+      } else if (type != null
+          && !type.hasOneSpelling(column.traits())
+          && !type.isCanonicalOutput(values.get(position).asString())) {
         throw new Rejection(
             ErrorCode.TYPE_MISMATCH,
-            "unique %s cannot tell equal values of column %s, which holds the type %s as text; drop the index"
-                .formatted(index.describe(), column.name(), type.getName()));
+            "unique %s cannot tell equal values of column %s, which holds the type %s as text; %s"
+                .formatted(index.describe(), column.name(), type.getName(),
+                    type.hasCanonicalOutput() ? "give the value as PostgreSQL prints it" : "drop the index"));
       }
     }
   }

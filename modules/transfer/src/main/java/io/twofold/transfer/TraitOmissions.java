@@ -57,8 +57,8 @@ public final class TraitOmissions {
         .filter(index -> index.isUnique() && index.columns().contains(column.name()))
         .map(
             index ->
-                "the comparison for the unique index %s, which aborts each new value until it is dropped"
-                    .formatted(index.name()))
+                "the comparison for the unique index %s, which aborts each new value %s"
+                    .formatted(index.name(), type.hasCanonicalOutput() ? "that is not as PostgreSQL prints it" : "until it is dropped"))
         .toList();
   }
 

@@ -23,12 +23,6 @@ public final class TextHeldType {
       Pattern.compile(
           ".*\\.(?:citext|cube|earth|ean13|geography|geometry|halfvec|hstore|is[bms]n(?:13)?|seg|sparsevec|upc|vector)");
 
-  /** Types without a printed form in Twofold, whose equal values PostgreSQL prints alike. */
-  private static final Predicate<String> HAS_CANONICAL_OUTPUT =
-      Pattern.compile(
-              "(?:bytea|tsvector|time(?:stamp)? with(?:out)? time zone|(?:int4|int8|date|ts|tstz)(?:multi)?range)(?:\\[])?")
-          .asMatchPredicate();
-
   /** Bounds {@link #TYPES}, which a catalog fills only with the names of its types. */
   private static final int MAX_CACHED_TYPE_COUNT = 1_024;
 
@@ -46,6 +40,9 @@ public final class TextHeldType {
   /** Null if no operand can be compared. Otherwise it returns null for one that cannot. */
   private final @Nullable Function<String, @Nullable String> keyFinder;
 
+  /** See {@link CanonicalOutputs}. Null for any other type. */
+  private final @Nullable Predicate<String> canonicalForm;
+
   private TextHeldType(String name) {
     this.name = name;
     Matcher numeric = NUMERIC.matcher(name);
@@ -54,6 +51,7 @@ public final class TextHeldType {
     precision = hasScale ? Integer.parseInt(numeric.group(1)) : 0;
     scale = hasScale ? Integer.parseInt(numeric.group(2)) : 0;
     keyFinder = isNumeric ? NumericText::findShortestText : createKeyFinder(name);
+    canonicalForm = CanonicalOutputs.findForm(name);
   }
 
   /** Returns the type of a column's strings, or null if they are plain. */
@@ -86,8 +84,18 @@ public final class TextHeldType {
   /** Returns whether the equal values of a column with {@code traits} have one stored text. */
   public boolean hasOneSpelling(SqlTraits traits) {
     return keyFinder == null
-        ? traits.isOpaque() && HAS_CANONICAL_OUTPUT.test(name)
+        ? traits.isOpaque() && hasCanonicalOutput()
         : !hasVariableScale() && !PARSED_TYPES.contains(name);
+  }
+
+  /** Returns whether the type takes no operand, but PostgreSQL prints its equal values alike. */
+  public boolean hasCanonicalOutput() {
+    return canonicalForm != null;
+  }
+
+  /** Returns whether {@code text} is the only one that PostgreSQL prints for its value. */
+  public boolean isCanonicalOutput(String text) {
+    return canonicalForm != null && canonicalForm.test(text);
   }
 
   /**

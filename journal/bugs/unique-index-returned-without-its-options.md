@@ -1,13 +1,13 @@
 # A unique index returned without its options
 
-A lead of a tester of the PostgreSQL connector.
+A lead of a tester of the PostgreSQL connector, and `clients9-5`, found by a tester of the clients.
 
-**Symptom.** After a detachment a unique constraint had lost its `fillfactor` and `CLUSTER ON`, and its index's comment was the constraint's.
+**Symptom.** After a detachment a unique index had lost its tablespace, `CLUSTER ON` and the names of its partitions. A constraint had lost its `fillfactor`, and got its index's comment.
 
-**Cause.** The undo had only the constraint's definition, and one comment.
+**Cause.** The undo had only the definition that PostgreSQL prints, and one comment.
 
-**Fix.** It also sets the index's options, the clustering and both comments.
+**Fix.** The undo restores those, and the plain index keeps the tablespace, options and names meanwhile. Each of these three is skipped if it fails, since an undo with a missing object is skipped as a whole.
 
-**Tests.** `AlterationsTest.uniqueIndexReturnsWithItsOptionsAndComments`.
+**Tests.** `AlterationsTest`: `uniqueIndexReturnsWithItsOptionsAndComments`, `uniqueIndexKeepsItsTablespaceAndTheNamesOfItsPartitions`.
 
-**Rejected.** Restoring a tablespace, which may be dropped meanwhile: the undo would then fail as that of a dropped object, and be skipped. An undo that an earlier release recorded stays as it is.
+**Cost.** The index is built in the default tablespace and then moved, if the role may. An undo that 0.6.0 recorded stays as it is.

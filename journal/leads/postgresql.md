@@ -16,7 +16,7 @@ Unproved suspicions about 0.6.0 and its fixes, and what became of each.
 | A default outside its column's bound is refused | [Fixed](../bugs/default-outside-its-bound-was-refused.md) |
 | `--dry-run` accepts an invalid name, or too many constraints | [Fixed](../bugs/plan-accepted-what-the-catalog-refuses.md) |
 | A trigger's `current_schema()` is `pg_catalog` | [Fixed](../bugs/dry-run-had-the-wrong-current-schema.md) |
-| A trigger's `pg_typeof(NEW)` is the copy's name | PGTYPEOF |
+| A trigger's `pg_typeof(NEW)` is the copy's name | [Fixed](../bugs/partition-trigger-state-was-ignored.md) by a refusal |
 | A dry run's copy needs the right to create in an index's tablespace | [Fixed](../bugs/copy-needed-a-privilege-on-a-tablespace.md) |
 | `session_replication_role = replica` skips the copy's triggers | [Fixed](../bugs/replica-role-skipped-adopted-triggers.md) |
 | Before version 18, a partitioned table's violated foreign key cannot return | [Fixed](../bugs/violated-foreign-key-returned-wrongly.md) |

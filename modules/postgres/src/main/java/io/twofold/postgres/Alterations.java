@@ -103,7 +103,7 @@ record Alterations(SqlSession session, String foundingId) {
                     row.getString(4),
                     row.getString(5),
                     row.getString(6),
-                    row.getString(7)),
+                    row.getString(7)).withCurrentUndo(),
             foundingId,
             tableName)
         : List.of();

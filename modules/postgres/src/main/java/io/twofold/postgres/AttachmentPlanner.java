@@ -2,7 +2,6 @@ package io.twofold.postgres;
 
 import static java.util.Objects.requireNonNull;
 import io.twofold.model.Catalog;
-import static io.twofold.postgres.SqlSession.quoteText;
 
 import io.twofold.model.AttachmentPlan;
 import io.twofold.model.Column;
@@ -28,6 +27,16 @@ final class AttachmentPlanner {
       """
       SELECT quote_ident(attname) FROM pg_attribute JOIN pg_index ON indrelid = attrelid AND indisprimary
       WHERE attrelid = ?::regclass AND NOT attisdropped AND attidentity = 'a' AND attnum <> ALL (indkey)
+      """;
+
+  /** A dry run fires the parent's trigger, and the undo gives each partition the parent's state. */
+  private static final String PARTITION_TRIGGER_STATES =
+      """
+      SELECT format('trigger %I has another state on partition %s; ALTER TABLE %s ENABLE TRIGGER %1$I enables it on all',
+        p.tgname, min(c.tgrelid::regclass::text), p.tgrelid::regclass)
+      FROM pg_trigger p JOIN pg_trigger c ON c.tgparentid = p.oid
+      WHERE p.tgrelid = ?::regclass AND NOT p.tgisinternal AND p.tgenabled NOT IN ('D', c.tgenabled)
+      GROUP BY p.tgname, p.tgrelid ORDER BY 1
       """;
 
   private static final String LACKS_DEFAULT_PARTITION =
@@ -156,6 +165,9 @@ final class AttachmentPlanner {
     for (RowTrigger trigger : RowTrigger.queryAll(session, qualifiedName)) {
       planTrigger(plan, name, trigger);
     }
+    session
+        .queryStrings(PARTITION_TRIGGER_STATES, qualifiedName)
+        .forEach(refusal -> plan.addRefusal(name, refusal));
     for (String column : session.queryStrings(IDENTITY_COLUMNS, qualifiedName)) {
       String alter = "ALTER TABLE %s ALTER %s SET GENERATED ".formatted(qualifiedName, column);
       plan.addAlteration(
@@ -205,19 +217,11 @@ final class AttachmentPlanner {
     }
   }
 
-  /** The partition stays after the detachment if it has rows. */
   private Alteration createDefaultPartition(String name) {
     String stem =
         name.length() <= MAX_PARTITION_STEM_LENGTH ? name : "%.38s_%08x".formatted(name, name.hashCode());
-    String partition = tables.qualifyName(stem + "_twofold_default");
-    return new Alteration(
-        name,
-        "default partition",
-        "CREATE TABLE %s PARTITION OF %s DEFAULT".formatted(partition, tables.qualifyName(name)),
-        "DO "
-            + quoteText(
-                "BEGIN IF NOT EXISTS (SELECT FROM %1$s) THEN DROP TABLE %1$s; END IF; END"
-                    .formatted(partition)));
+    return Alteration.ofDefaultPartition(
+        name, tables.qualifyName(name), tables.qualifyName(stem + "_twofold_default"));
   }
 
   private static void checkCatalogLimits(GroupPlan plan, String name, StoredDefinition stored) {

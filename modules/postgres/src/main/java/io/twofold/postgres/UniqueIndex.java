@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param constraintDefinition null for an index without a constraint
  * @param propertiesSql the statements that restore what the definitions omit, each after a semicolon
  * @param defect why Twofold cannot enforce it, or null
+ * @param storageSql like {@code propertiesSql}, and also for the plain index
  */
 record UniqueIndex(
     String name,
@@ -21,7 +22,26 @@ record UniqueIndex(
     String definition,
     @Nullable String constraintDefinition,
     String propertiesSql,
-    @Nullable String defect) {
+    @Nullable String defect,
+    String storageSql) {
+  /**
+   * Selects the statements that give {@code i} and its partitions their options, tablespaces and
+   * chosen names. Each is skipped if its partition or tablespace is gone, or its name is taken.
+   */
+  private static final String STORAGE_SQL =
+      """
+      SELECT concat(string_agg('; DO ' || quote_literal(format(
+        'BEGIN EXECUTE %L || (SELECT indexrelid::regclass FROM pg_index WHERE indrelid = to_regclass(%L)'
+          || ' AND to_regclass(%L) IN (indexrelid, pg_partition_root(indexrelid))) || %L;'
+          || ' EXCEPTION WHEN syntax_error_or_access_rule_violation OR null_value_not_allowed THEN NULL; END',
+        'ALTER INDEX ', x.indrelid::regclass, i.oid::regclass, action)), '' ORDER BY part.oid, action))
+      FROM pg_class part JOIN pg_index x ON x.indexrelid = part.oid, unnest(ARRAY[
+        CASE part.relkind WHEN 'i' THEN ' SET (' || array_to_string(part.reloptions, ', ') || ')' END,
+        (SELECT ' SET TABLESPACE ' || quote_ident(spcname) FROM pg_tablespace WHERE oid = part.reltablespace),
+        CASE WHEN part.relispartition AND part.relname !~ '_(idx|key)\\d*$' THEN ' RENAME TO ' || quote_ident(part.relname) END]) action
+      WHERE part.oid IN (SELECT i.oid UNION SELECT inhrelid FROM pg_inherits WHERE inhparent = i.oid) AND action NOTNULL
+      """;
+
   private static final String QUERY =
       TableInspector.WITH_FAMILY
           + """
@@ -30,8 +50,6 @@ record UniqueIndex(
               JOIN pg_attribute ON attrelid = indrelid AND attnum = number ORDER BY ordinal),
             pg_get_indexdef(indexrelid), pg_get_constraintdef(c.oid),
             concat(
-              CASE WHEN c.oid NOTNULL AND i.relkind = 'i'
-                THEN '; ALTER INDEX ' || indexrelid::regclass || ' SET (' || array_to_string(i.reloptions, ', ') || ')' END,
               CASE WHEN indisclustered THEN '; ALTER TABLE ' || indrelid::regclass || ' CLUSTER ON ' || quote_ident(i.relname) END,
               '; COMMENT ON INDEX ' || indexrelid::regclass || ' IS ' || quote_literal(obj_description(indexrelid, 'pg_class')),
               '; COMMENT ON CONSTRAINT ' || quote_ident(conname) || ' ON ' || indrelid::regclass
@@ -47,12 +65,13 @@ record UniqueIndex(
               WHEN EXISTS (%s) THEN 'compares a column as another type'
               WHEN EXISTS (SELECT FROM pg_collation WHERE oid = ANY (indcollation) AND NOT collisdeterministic)
                 THEN 'has a nondeterministic collation'
-              END
+              END,
+            (%s)
           FROM family f JOIN pg_index ON indrelid = f.oid JOIN pg_class i ON i.oid = indexrelid
             LEFT JOIN pg_constraint c ON c.conindid = indexrelid AND c.contype = 'u'
           WHERE NOT i.relispartition AND %s ORDER BY i.relname
           """
-              .formatted(TableInspector.COERCED_COLUMNS, TableInspector.IS_UNIQUE_BEYOND_KEY);
+              .formatted(TableInspector.COERCED_COLUMNS, STORAGE_SQL, TableInspector.IS_UNIQUE_BEYOND_KEY);
 
   static List<UniqueIndex> queryAll(SqlSession session, String qualifiedTableName)
       throws SQLException {
@@ -68,7 +87,8 @@ record UniqueIndex(
                 row.getString(6),
                 row.getString(7),
                 row.getString(8),
-                row.getString(9)),
+                row.getString(9),
+ row.getString(10)),
         qualifiedTableName);
   }
 
@@ -95,8 +115,8 @@ record UniqueIndex(
         table,
         "",
         subject(),
-        formatDrop() + "; " + creation.replaceFirst("^CREATE UNIQUE ", "CREATE "),
-        "DROP INDEX IF EXISTS %s; %s%s".formatted(qualifiedName, restoration, propertiesSql),
+        formatDrop() + "; " + creation.replaceFirst("^CREATE UNIQUE ", "CREATE ") + storageSql,
+        "DROP INDEX IF EXISTS %s; %s%s%s".formatted(qualifiedName, restoration, storageSql, propertiesSql),
         "",
         indexName);
   }

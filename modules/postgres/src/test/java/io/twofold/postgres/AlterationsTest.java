@@ -119,6 +119,55 @@ class AlterationsTest extends TestServer {
   }
 
   @Test
+  void uniqueIndexKeepsItsTablespaceAndTheNamesOfItsPartitions() {
+    String name = getDatabaseName(url);
+    runSql(server.getUrl(), "ALTER DATABASE twofold SET allow_in_place_tablespaces = on");
+    runSql(server.getUrl(), "CREATE TABLESPACE %1$s OWNER %1$s LOCATION ''".formatted(name));
+    runSql(
+        url,
+        """
+        CREATE TABLE events (id int, day int, code int, PRIMARY KEY (id, day)) PARTITION BY RANGE (day);
+        CREATE TABLE events_1 PARTITION OF events DEFAULT;
+        CREATE UNIQUE INDEX codes ON events (code, day) TABLESPACE %s;
+        ALTER INDEX events_1_code_day_idx RENAME TO "codes, 100%%"; ALTER INDEX "codes, 100%%" SET (fillfactor = 60)
+        """
+            .formatted(name));
+    String properties =
+        "SELECT concat(relname, reltablespace, reloptions) FROM pg_class WHERE relname LIKE 'codes%' ORDER BY 1";
+    List<String> original = runSql(url, properties);
+
+    cluster.changeSchema(new SchemaChange.AlterAndAttachTables(List.of("events")));
+    assertThat(runSql(url, properties)).hasSize(2).isEqualTo(original);
+    cluster.changeSchema(new SchemaChange.DetachTable("events"));
+
+    assertThat(runSql(url, properties)).isEqualTo(original);
+  }
+
+  @Test
+  void defaultPartitionOfAReferencedTableIsDropped() {
+    runSql(
+        url,
+        """
+        CREATE TABLE orders (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE items (id int PRIMARY KEY, order_id int REFERENCES orders)
+        """);
+    List<String> names = List.of("items", "orders");
+    List<String> original = runSql(url, DEFINITIONS);
+    cluster.changeSchema(new SchemaChange.AlterAndAttachTables(names));
+    // Release 0.6.0 recorded this undo.
+    runSql(
+        url,
+        """
+        UPDATE twofold_internal.alterations SET undo_sql = 'DO ''BEGIN IF NOT EXISTS (SELECT FROM public.orders_twofold_default)
+          THEN DROP TABLE public.orders_twofold_default; END IF; END''' WHERE subject = 'default partition'
+        """);
+
+    cluster.changeSchema(new SchemaChange.DetachTables(names));
+
+    assertThat(runSql(url, DEFINITIONS)).isEqualTo(original);
+  }
+
+  @Test
   void tablesWhoseLongNamesBeginAlikeGetTheirOwnDefaultPartitions() {
     List<String> names = List.of("t".repeat(50) + "_north", "t".repeat(50) + "_south");
     names.forEach(

@@ -375,6 +375,23 @@ class UserCodeTest extends AttachedCluster {
   }
 
   @Test
+  void triggerThatADryRunWouldFireDifferentlyIsNotAttached() {
+    assertAttachmentRefused(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, action text) PARTITION BY RANGE (id);
+        CREATE TABLE t_archive PARTITION OF t DEFAULT;
+        CREATE TABLE named (id int PRIMARY KEY, action text);
+        CREATE FUNCTION name_table() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.action = pg_typeof(NEW); RETURN NEW; END';
+        CREATE TRIGGER naming BEFORE INSERT ON named FOR EACH ROW EXECUTE FUNCTION name_table();
+        """
+            + formatTrigger("NEW.action = 'fired'")
+            + "; ALTER TABLE t_archive DISABLE TRIGGER rules",
+        "0 of 2",
+        "trigger rules has another state on partition public.t_archive",
+        "reads the name of its table");
+  }
+
+  @Test
   void valueThatPostgresPrintsPastTheRowLimitIsNotFetched() {
     attachTables(
         """

@@ -9,7 +9,7 @@ A documented limit of 0.6.0, which `verify` first met.
 **Fix.** An attachment waits for every streaming physical standby before it guards its table, and again before it replies. A detachment waits before its table leaves the catalog.
 `verify` pauses its standby instead of stopping it, and starts both commands in the gap. The simulator's standby may lack a detachment's start until that wait.
 
-**Test.** `LaggingStandbyTest`. One run of `verify --databases --faults PROMOTE_STANDBY --duration 60` had 2 promotions, 5 detachments and no violation.
+**Test.** `LaggingStandbyTest`. `StandbyPromotionTest` promotes a disconnected standby in each phase of an attachment, and asserts the replay or the stop; random seeds keep the two apart, since they end by demanding progress. One run of `verify --databases --faults PROMOTE_STANDBY --duration 60` had 2 promotions, 5 detachments and no violation.
 
 **Cost.** A standby that lags by over 3 s delays both commands. The role needs `pg_read_all_stats` to see it.
 

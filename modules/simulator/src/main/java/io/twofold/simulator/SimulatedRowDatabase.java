@@ -105,15 +105,21 @@ public final class SimulatedRowDatabase implements RowDatabase {
 
   /** Permanently discards the flushes and the DDL of up to the last {@code lagMs}. */
   public void promoteStandby(long lagMs) {
-    if (isAttaching) {
-      return;
+    if (!isAttaching) {
+      revertTo(Math.max(minStandbyTimeUs, world.nowUs() - 1_000 * lagMs));
     }
+  }
+
+  /** Is {@link #promoteStandby} for one that no attachment or detachment could wait for. */
+  public void promoteDisconnectedStandby(long lagMs) {
+    revertTo(world.nowUs() - 1_000 * lagMs);
+  }
+
+  private void revertTo(long minTimeUs) {
     List<StateHistory<?>> parts = new ArrayList<>(histories.values());
     parts.add(catalogs);
     long timeUs =
-        parts.stream()
-            .mapToLong(StateHistory::getOldestTimeUs)
-            .reduce(Math.max(minStandbyTimeUs, world.nowUs() - 1_000 * lagMs), Math::max);
+        parts.stream().mapToLong(StateHistory::getOldestTimeUs).reduce(minTimeUs, Math::max);
     parts.forEach(history -> history.revertTo(timeUs));
   }
 

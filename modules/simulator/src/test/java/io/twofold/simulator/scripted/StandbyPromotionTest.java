@@ -1,5 +1,6 @@
 package io.twofold.simulator.scripted;
 
+import io.twofold.model.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.Column;
@@ -105,6 +106,41 @@ final class StandbyPromotionTest extends ScriptedCluster {
         .contains("has lost committed rows", "database_replay_window");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500})
+  void attachmentThatBeginsInAStandbysGapEndsAfterItsPromotion(int gapMs) {
+    CompletableFuture<Catalog> attachment = beginAttachment();
+    world.runFor(gapMs);
+    assertThat(isTableInCatalog()).isFalse();
+
+    database.promoteDisconnectedStandby(gapMs + 1);
+
+    assertThat(waitFor(attachment).tables()).containsKey(StoreKind.TABLE);
+    crashRowNodes();
+    assertThat(readCounts(first)).containsExactly(1L);
+  }
+
+  /** Such a standby may lack rows that other programs wrote, and that no shard has. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void standbyThatLacksARecordedAttachmentStopsTheShard(boolean hasReplied) {
+    CompletableFuture<Catalog> attachment = beginAttachment();
+    long gapStartMs = world.nowMs();
+    while (!attachment.isDone() && (hasReplied || !isTableInCatalog())) {
+      world.runFor(1);
+    }
+    assertThat(attachment.isDone()).isEqualTo(hasReplied);
+
+    database.promoteDisconnectedStandby(world.nowMs() - gapStartMs + 1);
+
+    crashRowNodes();
+    for (Operation operation : List.of(first.read(), first.increment())) {
+      Reply reply = waitFor(submit(createId(), operation));
+      assertThat(reply.status()).isEqualTo(Status.RETRY);
+      assertThat(reply.error().message()).contains("lacks an attachment");
+    }
+  }
+
   @Test
   void neitherAnOutageNorAClockJumpExpiresBatches() {
     commit(first.increment(), second.increment());
@@ -117,6 +153,17 @@ final class StandbyPromotionTest extends ScriptedCluster {
     endOutage.run();
     crashRowNodes();
     assertThat(readCounts(first, second)).containsExactly(1L, 1L);
+  }
+
+  private CompletableFuture<Catalog> beginAttachment() {
+    commit(first.increment());
+    cluster.changeSchema(new SchemaChange.DetachTable(StoreKind.TABLE));
+    world.runFor(1_000);
+    return getGateway().node().cluster().changeSchema(new SchemaChange.AttachTable(StoreKind.TABLE));
+  }
+
+  private boolean isTableInCatalog() {
+    return waitFor(getGateway().node().cluster().getCatalog()).tables().containsKey(StoreKind.TABLE);
   }
 
   /** Replaces the leaders, and so empties their caches. */

@@ -11,11 +11,10 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A table gets an expiry policy while most clocks have been ahead since the node's start, and the caller sends no correct time. | [`transfer6-10`](bugs/policy-under-a-fast-clock-deleted-fresh-rows.md) | `RecordExpiryTest.rowPolicyDeletesNoFreshRowAfterAStartUnderFastClocks` |
 | A cluster starts on old disks while its archive's store fails. | [`transfer6-11`](bugs/cluster-served-after-its-archive-diverged.md) | `ArchiveTest.clusterOnOldDisksServesNoStaleReadWhileTheStoreIsUnreachable` |
 | Most replicas start on old images, and a lost commit reaches its other voter only after that has answered them. | [`history6-1`](bugs/old-images-were-read-beside-a-shard-that-they-had-not-heard.md) | `LateAnswerTest.oldImagesServeNoHalfTransactionWhoseCommitReachesTheOtherVoterLater` |
-| MongoDB returns to a state from before a detachment or a split, or a former primary without `pg_walfile_name()` starts again. | [Standbys](standby-replay.md), [`transfer6-12`](bugs/state-before-an-attachment-stopped-every-collection.md) | None: the stop is the safe result, since the shard lacks some of those changes |
-| MongoDB returns to a state from before an attachment, or a former primary whose timeline the role cannot read starts again. | [Timelines](bugs/former-primary-without-wal-functions-was-used.md), [`transfer6-12`](bugs/older-mongodb-lost-acknowledged-documents.md) | None: `DeferredWritesTest.olderStateThatNoReplayCanRepairIsNotServed` asserts the stop |
+| MongoDB returns to a state from before a detachment or a split, or a former primary whose timeline the role cannot read starts again. | [Timelines](bugs/former-primary-without-wal-functions-was-used.md), [`transfer6-12`](bugs/state-before-an-attachment-stopped-every-collection.md) | None: the stop is the safe result, since the shard lacks some of those changes |
 | A Java client or command of 0.3.0 or earlier is used. | [Row 1.12](documented-limits.md#1-lost-data-and-wrong-answers) | None: the faults are inside those released clients |
 | An expression replaces a MongoDB `long` past 32 bits with a result that fits 32 bits. | [Types of results](bugs/result-of-large-longs-became-an-int.md) | `MongoAttachmentTest.largeLongThatAnExpressionMakesSmallStaysALong` |
-| A cluster before version 7, or its copy, has a user's type that is no enum. | [Earlier attachments](bugs/earlier-attachment-compared-a-range-as-text.md) | `TextHeldEqualityTest.rangeOfAnEarlierAttachmentIsNotComparedAsText` |
+| A cluster before version 7, or its copy, has a user's type that is no enum. | [Earlier attachments](bugs/earlier-attachment-compared-a-range-as-text.md) | `TextHeldEqualityTest.copiedRangeOfAnEarlierAttachmentIsNotComparedAsText` |
 | An index has a type without a sort key after a lookup's `key`. | [`transfer6-18`](bugs/lookup-ordered-a-later-number-as-text.md) | `IndexSortTypeTest.lookupOrdersALaterArrayByItsValue` |
 
 ## Other issues
@@ -26,7 +25,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | Several holders go idle on a row, one after another, while a conflicting request waits for it, and at least half of the row's recent interactive transactions are that slow. | `recheck-tools-4` | `LockTableTest.successiveIdleAddersDelayNoOtherAdder` |
 | One transaction writes several hundred thousand documents while other programs take the nodes' cores. | `stress-5` | None: it needs long pauses of the garbage collector, which a test cannot schedule |
 | With `document_participant_placement: coordinator`, a shard deletes 48,000 documents while a transaction that has only read an absent one is open. | [Absent documents](bugs/deletions-failed-a-read-of-an-absent-document.md) | `AbsentDocumentsTest.deletionsFailNoReadOfAnAbsentDocumentAtACoordinator` |
-| A standby is promoted that was disconnected during an attachment, or before that has replied. | [Lagging standbys](bugs/attachment-ignored-lagging-standbys.md) | `DetachTableTest.standbyThatLacksAnAttachedTableGetsNoEmptyOne` asserts the stop, since the lost rows make it the safe result |
+| A standby is promoted that was disconnected during an attachment, or before that has replied. | [Lagging standbys](bugs/attachment-ignored-lagging-standbys.md) | `DetachTableTest.standbyThatLacksAnAttachedTableGetsNoEmptyOne` and `StandbyPromotionTest.standbyThatLacksARecordedAttachmentStopsTheShard` assert the stop, since the lost rows make it the safe result |
 | A replay meets a rejected row of a table that is being detached, or that a split has moved. | [`tables7-3`](bugs/replay-stopped-on-a-rejected-row.md) | `RejectedFlushTest.rowThatAPromotedStandbyRejectsDuringADetachmentHoldsBackOnlyItsTable`. It shows only the detachment |
 | Thousands of index lookups a second run on a hundred shards. | [Indexes](indexes.md#the-fan-out) | None: the simulator does not model CPU time, and on real processes the result depends on the machine |
 | All nodes restart under load, or nodes are short of CPU, while thousands of callers retry. | Entries 5, 17, 22 | None: the simulator does not model CPU time, and on real processes the result depends on the machine. `OverloadGoodputTest` models slow participants, and passes |
@@ -46,4 +45,3 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A request with such a parameter that 0.7.0 decided is resent through a node of 0.6.0. | [`values7-3`](bugs/new-refusals-made-resends-conflict.md) | None: the node of 0.6.0 makes the other fingerprint, and the simulator runs only this release |
 | A MongoDB document of megabytes gets dozens of writes a second that need its body: `set`, `unset`, or appends that are rejected, while its node is short of CPU. | [`recheck-locks-4`](bugs/rejected-edits-reloaded-a-large-document.md) | `RejectedEditTest.rejectionsAroundACommittedAppendLoadTheBodyOnce` |
 | MongoDB suddenly has a small fraction of the capacity that the load needs. | [An overloaded database](database-overload.md) | None: the slow drain of the backlog is R190, and the simulator does not model the cost of idle shards |
-| Snapshots are requested while PostgreSQL takes seconds to accept a connection. | `connectors4-3` | `ExternalRowStoreTest.viewThatWaitsForItsSnapshotDelaysNoFlushForSeconds` |

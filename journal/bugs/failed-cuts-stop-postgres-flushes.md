@@ -13,4 +13,4 @@ In the same case all 444 writes now commit, and the sampled lag stays under 4.8 
 
 **Rejected, untried.** `NOWAIT`, or a shorter limit on the pause: a brief lock or a slow connection would then lose a snapshot that opens today.
 
-**Remaining limit.** Each attempt still delays flushes until its cut ends, for up to 5 s, so a shard that receives 8 MiB in that time refuses writes. `viewThatWaitsForItsSnapshotDelaysNoFlushForSeconds` is expected to fail.
+Each attempt [still delayed the flushes](slow-connection-of-a-view-delayed-flushes.md) until its cut ended.

@@ -181,8 +181,8 @@ public record SqlTraits(
   }
 
   /**
-   * Returns the next version, in which each column of a table that {@link #isComparedAsEnum} has the
-   * entry of its type in {@code comparedTypes}, or else {@code catalog}.
+   * Returns the next version, in which each column of a table that {@link #isComparedAsEnum} has
+   * the entry of its type in {@code comparedTypes}, or else {@code catalog}.
    */
   public static Catalog addComparedTypes(
       Catalog catalog, int tableId, Map<String, String> comparedTypes) {

@@ -1,8 +1,5 @@
 package io.twofold.node;
 
-import io.twofold.model.Role;
-import java.util.HashSet;
-import java.util.Set;
 import io.twofold.model.Catalog;
 import io.twofold.model.CollectionIndexChanges;
 import io.twofold.model.ErrorCode;
@@ -11,6 +8,7 @@ import io.twofold.model.IndexChanges;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
+import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.model.StoreName;
@@ -22,9 +20,11 @@ import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.node.imports.IndexSettler;
 import io.twofold.replication.LeaderService;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -125,7 +125,10 @@ record PendingIndexes(
   }
 
   private static CompletableFuture<Catalog> revalidateConstraints(
-      SchemaChanger changer, Catalog catalog, Predicate<StoreName> stores, Set<StoreName> stoppedTables) {
+      SchemaChanger changer,
+      Catalog catalog,
+      Predicate<StoreName> stores,
+      Set<StoreName> stoppedTables) {
     for (StoreName store : catalog.listStores()) {
       for (Index index : store.getIndexes(catalog).definitions()) {
         String parentName = index.parentTable();
@@ -158,7 +161,9 @@ record PendingIndexes(
         .settleIndex(catalog)
         .exceptionallyCompose(
             failure ->
-                isUndone(failure) ? changer.fetchCatalog() : CompletableFuture.failedFuture(failure));
+                isUndone(failure)
+                    ? changer.fetchCatalog()
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private static boolean isUndone(Throwable failure) {

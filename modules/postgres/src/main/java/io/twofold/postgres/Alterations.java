@@ -96,14 +96,15 @@ record Alterations(SqlSession session, String foundingId) {
             """,
             row ->
                 new Alteration(
-                    row.getString(1),
-                    row.getString(2),
-                    "",
-                    row.getString(3),
-                    row.getString(4),
-                    row.getString(5),
-                    row.getString(6),
-                    row.getString(7)).withCurrentUndo(),
+                        row.getString(1),
+                        row.getString(2),
+                        "",
+                        row.getString(3),
+                        row.getString(4),
+                        row.getString(5),
+                        row.getString(6),
+                        row.getString(7))
+                    .withCurrentUndo(),
             foundingId,
             tableName)
         : List.of();

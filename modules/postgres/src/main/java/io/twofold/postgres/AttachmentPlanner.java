@@ -1,9 +1,9 @@
 package io.twofold.postgres;
 
 import static java.util.Objects.requireNonNull;
-import io.twofold.model.Catalog;
 
 import io.twofold.model.AttachmentPlan;
+import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.SchemaChange;
@@ -115,7 +115,8 @@ final class AttachmentPlanner {
       definitions.put(name, planTable(plan, name));
     }
     plan.getIndexes().forEach(index -> checkColumnTypes(plan, index, definitions));
-    usableNames.forEach(name -> checkCatalogLimits(plan, name, requireNonNull(definitions.get(name))));
+    usableNames.forEach(
+        name -> checkCatalogLimits(plan, name, requireNonNull(definitions.get(name))));
     return plan;
   }
 
@@ -219,7 +220,9 @@ final class AttachmentPlanner {
 
   private Alteration createDefaultPartition(String name) {
     String stem =
-        name.length() <= MAX_PARTITION_STEM_LENGTH ? name : "%.38s_%08x".formatted(name, name.hashCode());
+        name.length() <= MAX_PARTITION_STEM_LENGTH
+            ? name
+            : "%.38s_%08x".formatted(name, name.hashCode());
     return Alteration.ofDefaultPartition(
         name, tables.qualifyName(name), tables.qualifyName(stem + "_twofold_default"));
   }
@@ -232,7 +235,9 @@ final class AttachmentPlanner {
       Catalog catalog = Catalog.EMPTY.apply(new SchemaChange.CreateTable(stored.toSchema(name)));
       for (SchemaChange.AddIndex index : plan.getIndexes()) {
         if (index.table().equals(name)) {
-          catalog = catalog.apply(new SchemaChange.AddIndex(name, index.name(), index.columns(), false, null));
+          catalog =
+              catalog.apply(
+                  new SchemaChange.AddIndex(name, index.name(), index.columns(), false, null));
         }
       }
     } catch (TwofoldException e) {

@@ -2,8 +2,8 @@ package io.twofold.postgres;
 
 import io.twofold.rowstore.external.ServerTimeline;
 import java.sql.SQLException;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 

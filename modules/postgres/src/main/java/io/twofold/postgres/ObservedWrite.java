@@ -1,7 +1,7 @@
 package io.twofold.postgres;
 
-import io.twofold.model.ColumnType;
 import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
 import io.twofold.model.Value;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -102,7 +102,8 @@ final class ObservedWrite {
 
   /**
    * The planner calls an immutable function with constant arguments before a {@code COPY} has its
-   * report. So {@code ts_stat}, which runs the text of a query, plans {@code expressions} within one. Precedes {@link #addParameter}.
+   * report. So {@code ts_stat}, which runs the text of a query, plans {@code expressions} within
+   * one. Precedes {@link #addParameter}.
    */
   void planDefaults(List<String> expressions) throws SQLException {
     hasDefaultWithUserCode = !expressions.isEmpty();
@@ -110,7 +111,9 @@ final class ObservedWrite {
       String query =
           "SELECT CASE WHEN num_nulls(%s) > 0 THEN ''::tsvector END WHERE false"
               .formatted(String.join(", ", expressions));
-      var _ = runStatement("SELECT count(*) FROM pg_catalog.ts_stat(%s)".formatted(SqlSession.quoteText(query)));
+      var _ =
+          runStatement(
+              "SELECT count(*) FROM pg_catalog.ts_stat(%s)".formatted(SqlSession.quoteText(query)));
     }
   }
 
@@ -131,7 +134,8 @@ final class ObservedWrite {
             .getFirst();
     String[] fields =
         session
-            .copyOut(OBSERVED_COPY.formatted(statement, SETTING_NAMES, SqlSession.quoteText(settings)))
+            .copyOut(
+                OBSERVED_COPY.formatted(statement, SETTING_NAMES, SqlSession.quoteText(settings)))
             .split("[\t\n]", -1);
     hasChangedSettings |= fields[2].equals("t");
     // With track_activities = off there is never a report.

@@ -147,7 +147,9 @@ final class PostgresUrl {
     return hosts.stream().filter(host -> !host.equals(primary)).toList();
   }
 
-  /** Connects to a standby on {@code host}. {@code timeoutSeconds} limits each step and statement. */
+  /**
+   * Connects to a standby on {@code host}. {@code timeoutSeconds} limits each step and statement.
+   */
   Connection openStandbyConnection(String host, int timeoutSeconds) throws SQLException {
     Properties login = createLoginProperties(host);
     PGProperty.TARGET_SERVER_TYPE.set(login, "secondary");
@@ -191,9 +193,7 @@ final class PostgresUrl {
     int socketTimeoutMs = 1_000 * PGProperty.SOCKET_TIMEOUT.getInt(properties);
     Connection connection;
     try {
-      connection =
-          DriverManager.getConnection(
-              formatJdbcUrl(host), createLoginProperties(host));
+      connection = DriverManager.getConnection(formatJdbcUrl(host), createLoginProperties(host));
     } catch (SQLException e) {
       throw isTlsImplied(host) && TLS_FAILURE_STATES.contains(String.valueOf(e.getSQLState()))
           ? new SQLException("%s (%s)".formatted(e.getMessage(), TLS_REMEDY), e.getSQLState(), e)

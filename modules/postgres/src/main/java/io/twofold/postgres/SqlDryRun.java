@@ -77,7 +77,10 @@ final class SqlDryRun {
     ObservedWrite write = new ObservedWrite(session);
     RowDryRun.Outcome outcome = runsUserCode ? runUserCode(write, isUpdate) : insertRow();
     // An update keeps the stored form of the other columns, whereas a flush sets each afresh.
-    return outcome instanceof RowDryRun.Accepted(ByteKey row) && (isUpdate || hasChangedText(row) || (write.hasChangedSettings() && !dryRun.computesOnlyDefaults()))
+    return outcome instanceof RowDryRun.Accepted(ByteKey row)
+            && (isUpdate
+                || hasChangedText(row)
+                || (write.hasChangedSettings() && !dryRun.computesOnlyDefaults()))
         ? tryFlush(row)
         : outcome;
   }

@@ -70,7 +70,8 @@ final class SqlFailures {
 
   /** Some managed services have no WAL functions, and some roles no privilege for them. */
   static boolean isUnavailableFunction(SQLException failure) {
-    return Set.of("0A000", "42501", "42883", "55000").contains(String.valueOf(failure.getSQLState()));
+    return Set.of("0A000", "42501", "42883", "55000")
+        .contains(String.valueOf(failure.getSQLState()));
   }
 
   static boolean isLockTimeout(SQLException failure) {

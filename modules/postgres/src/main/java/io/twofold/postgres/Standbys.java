@@ -37,7 +37,8 @@ record Standbys(SqlSession session) {
    */
   void waitForCommits() throws SQLException {
     waitUntilCurrent(
-        position -> session.queryStrings(LAGGING_NAMES, position).stream().findFirst().orElse(null));
+        position ->
+            session.queryStrings(LAGGING_NAMES, position).stream().findFirst().orElse(null));
   }
 
   /** Is {@link #waitForCommits} for each other host of {@code url} that answers as a standby. */

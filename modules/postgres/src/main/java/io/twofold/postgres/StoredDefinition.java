@@ -1,8 +1,8 @@
 package io.twofold.postgres;
 
-import io.twofold.model.TableSchema;
 import io.twofold.model.Column;
 import io.twofold.model.SqlTraits;
+import io.twofold.model.TableSchema;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -164,7 +164,10 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
     }
   }
 
-  /** Returns those defaults of the omitted columns that call a function of the user, or change a setting. */
+  /**
+   * Returns those defaults of the omitted columns that call a function of the user, or change a
+   * setting.
+   */
   List<String> listDefaultsWithUserCode(RowDryRun dryRun) throws SQLException {
     List<Column> columns = table.getLayout().getValueColumns();
     String[] names =

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * because the flushes of two shards would both fail on a swap of values.
  *
  * @param constraintDefinition null for an index without a constraint
- * @param propertiesSql the statements that restore what the definitions omit, each after a semicolon
+ * @param propertiesSql the statements that restore what the definitions omit, each after a
+ *     semicolon
  * @param defect why Twofold cannot enforce it, or null
  * @param storageSql like {@code propertiesSql}, and also for the plain index
  */
@@ -71,7 +72,8 @@ record UniqueIndex(
             LEFT JOIN pg_constraint c ON c.conindid = indexrelid AND c.contype = 'u'
           WHERE NOT i.relispartition AND %s ORDER BY i.relname
           """
-              .formatted(TableInspector.COERCED_COLUMNS, STORAGE_SQL, TableInspector.IS_UNIQUE_BEYOND_KEY);
+              .formatted(
+                  TableInspector.COERCED_COLUMNS, STORAGE_SQL, TableInspector.IS_UNIQUE_BEYOND_KEY);
 
   static List<UniqueIndex> queryAll(SqlSession session, String qualifiedTableName)
       throws SQLException {
@@ -88,7 +90,7 @@ record UniqueIndex(
                 row.getString(7),
                 row.getString(8),
                 row.getString(9),
- row.getString(10)),
+                row.getString(10)),
         qualifiedTableName);
   }
 
@@ -116,7 +118,8 @@ record UniqueIndex(
         "",
         subject(),
         formatDrop() + "; " + creation.replaceFirst("^CREATE UNIQUE ", "CREATE ") + storageSql,
-        "DROP INDEX IF EXISTS %s; %s%s%s".formatted(qualifiedName, restoration, storageSql, propertiesSql),
+        "DROP INDEX IF EXISTS %s; %s%s%s"
+            .formatted(qualifiedName, restoration, storageSql, propertiesSql),
         "",
         indexName);
   }

@@ -1,7 +1,6 @@
 package io.twofold.postgres;
 
 import static java.util.stream.Collectors.joining;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +16,7 @@ import io.twofold.model.Value;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -171,7 +171,10 @@ class AlterationsTest extends TestServer {
   void tablesWhoseLongNamesBeginAlikeGetTheirOwnDefaultPartitions() {
     List<String> names = List.of("t".repeat(50) + "_north", "t".repeat(50) + "_south");
     names.forEach(
-        name -> runSql(url, "CREATE TABLE %s (id int PRIMARY KEY) PARTITION BY RANGE (id)".formatted(name)));
+        name ->
+            runSql(
+                url,
+                "CREATE TABLE %s (id int PRIMARY KEY) PARTITION BY RANGE (id)".formatted(name)));
 
     assertThat(cluster.changeSchema(new SchemaChange.AlterAndAttachTables(names)).tables())
         .containsOnlyKeys(names);
@@ -183,7 +186,9 @@ class AlterationsTest extends TestServer {
         url,
         "CREATE TABLE \"two words\" (id int PRIMARY KEY); CREATE TABLE wide (id int PRIMARY KEY%s)"
             .formatted(
-                IntStream.range(0, 17).mapToObj(", code_%d int UNIQUE"::formatted).collect(joining())));
+                IntStream.range(0, 17)
+                    .mapToObj(", code_%d int UNIQUE"::formatted)
+                    .collect(joining())));
 
     AttachmentPlan plan =
         cluster.cluster.waitFor(

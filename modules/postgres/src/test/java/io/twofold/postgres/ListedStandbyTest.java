@@ -1,22 +1,22 @@
 package io.twofold.postgres;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import io.twofold.runtime.process.Ports;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.sql.DriverManager;
-import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.databases.PostgresServer;
 import io.twofold.rowstore.external.DatabaseException;
+import io.twofold.runtime.process.Ports;
 import io.twofold.runtime.process.Signal;
+import java.net.URI;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;

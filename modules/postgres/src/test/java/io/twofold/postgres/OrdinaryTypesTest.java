@@ -1,6 +1,5 @@
 package io.twofold.postgres;
 
-import io.twofold.model.TableSchema;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +16,7 @@ import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
+import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.rowstore.external.RowDatabase;
@@ -90,7 +90,8 @@ class OrdinaryTypesTest extends TestServer {
     return cluster
         .execute(
             List.of(
-                new Operation.RowCheck("t", KEY, null, Map.of(name, Value.of(text)), Map.of(), Map.of())))
+                new Operation.RowCheck(
+                    "t", KEY, null, Map.of(name, Value.of(text)), Map.of(), Map.of())))
         .status();
   }
 

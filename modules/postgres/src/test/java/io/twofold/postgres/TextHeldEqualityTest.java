@@ -1,6 +1,5 @@
 package io.twofold.postgres;
 
-import java.sql.SQLException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
@@ -18,6 +17,7 @@ import io.twofold.transaction.textheld.TextHeldType;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -142,7 +142,9 @@ class TextHeldEqualityTest extends AttachedCluster {
                     .withTraits(SqlTraits.NONE.withComparedType(fields.getFirst())));
         for (String text : fields.subList(1, fields.size())) {
           String printed =
-              session.queryStrings("SELECT ?::text::%s::text".formatted(type.getName()), text).getFirst();
+              session
+                  .queryStrings("SELECT ?::text::%s::text".formatted(type.getName()), text)
+                  .getFirst();
 
           assertThat(type.isCanonicalOutput(printed)).as(printed).isTrue();
           assertThat(type.isCanonicalOutput(text)).as(text).isEqualTo(text.equals(printed));
@@ -289,7 +291,8 @@ class TextHeldEqualityTest extends AttachedCluster {
   void copiedRangeOfAnEarlierAttachmentIsNotComparedAsText() {
     TextHeldType type =
         TextHeldType.findType(
-            Column.of("c", ColumnType.STRING).withTraits(SqlTraits.NONE.withComparedType("public.span")));
+            Column.of("c", ColumnType.STRING)
+                .withTraits(SqlTraits.NONE.withComparedType("public.span")));
     String key = type.findKey("[1.0,2)");
 
     assertAll(() -> assertThat(key).isNull());

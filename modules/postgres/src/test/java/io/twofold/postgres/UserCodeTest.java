@@ -1,6 +1,5 @@
 package io.twofold.postgres;
 
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import io.twofold.model.Value;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -125,7 +125,8 @@ class UserCodeTest extends AttachedCluster {
         CREATE TABLE defaulted (id int PRIMARY KEY, tariff int DEFAULT get_tariff(), fee int DEFAULT get_fee());
         """
             + TABLE
-            + formatTrigger("NEW.total = get_tariff(); IF NEW.action = 'fail' THEN RAISE 'no'; END IF"));
+            + formatTrigger(
+                "NEW.total = get_tariff(); IF NEW.action = 'fail' THEN RAISE 'no'; END IF"));
 
     assertFails(createPut("t", 1, "action", "fail"), ErrorCode.BOUND_VIOLATED, "no");
     // A session keeps the plan of the trigger's assignment, with the function's result.
@@ -164,7 +165,10 @@ class UserCodeTest extends AttachedCluster {
         .containsAllEntriesOf(values)
         .containsEntry("day", Value.of("02.01.2026"));
     // The row passes its check only in the trigger's time zone, which a flush does not have.
-    assertFails(createPut("t", 2, "starts", "2026-01-01T10:00:00Z"), ErrorCode.BOUND_VIOLATED, "t_starts_check");
+    assertFails(
+        createPut("t", 2, "starts", "2026-01-01T10:00:00Z"),
+        ErrorCode.BOUND_VIOLATED,
+        "t_starts_check");
   }
 
   @Test
@@ -198,9 +202,15 @@ class UserCodeTest extends AttachedCluster {
 
     cluster.commit(
         new Operation.RowExpressionUpdate(
-            "t", createKey(1), Map.of(), Map.of("speed", "math.greatest(speed, 41)"), Map.of(), "speed > 0"));
+            "t",
+            createKey(1),
+            Map.of(),
+            Map.of("speed", "math.greatest(speed, 41)"),
+            Map.of(),
+            "speed > 0"));
     cluster.commit(
-        new Operation.RowExpressionUpdate("t", createKey(1), Map.of(), Map.of(), Map.of(), "speed > 0"));
+        new Operation.RowExpressionUpdate(
+            "t", createKey(1), Map.of(), Map.of(), Map.of(), "speed > 0"));
 
     assertThat(readRow("t", 1)).containsEntry("report_count", Value.of(1));
   }

@@ -1,10 +1,8 @@
 package io.twofold.rowstore;
 
-import io.twofold.transaction.expression.BoundExpression;
-import io.twofold.rowstore.format.DryRunColumns;
-import java.util.BitSet;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
+import io.twofold.rowstore.format.DryRunColumns;
 import io.twofold.rowstore.format.EncodedValues;
 import io.twofold.rowstore.format.IndexKeys;
 import io.twofold.rowstore.format.KeyCodec;
@@ -15,9 +13,11 @@ import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.ScanPage;
+import io.twofold.transaction.expression.BoundExpression;
 import io.twofold.transaction.lock.LockMode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

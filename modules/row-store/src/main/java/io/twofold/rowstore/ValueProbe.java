@@ -56,8 +56,13 @@ final class ValueProbe {
         throw new Rejection(
             ErrorCode.TYPE_MISMATCH,
             "unique %s cannot tell equal values of column %s, which holds the type %s as text; %s"
-                .formatted(index.describe(), column.name(), type.getName(),
-                    type.hasCanonicalOutput() ? "give the value as PostgreSQL prints it" : "drop the index"));
+                .formatted(
+                    index.describe(),
+                    column.name(),
+                    type.getName(),
+                    type.hasCanonicalOutput()
+                        ? "give the value as PostgreSQL prints it"
+                        : "drop the index"));
       }
     }
   }

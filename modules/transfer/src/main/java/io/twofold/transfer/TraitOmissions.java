@@ -58,7 +58,11 @@ public final class TraitOmissions {
         .map(
             index ->
                 "the comparison for the unique index %s, which aborts each new value %s"
-                    .formatted(index.name(), type.hasCanonicalOutput() ? "that is not as PostgreSQL prints it" : "until it is dropped"))
+                    .formatted(
+                        index.name(),
+                        type.hasCanonicalOutput()
+                            ? "that is not as PostgreSQL prints it"
+                            : "until it is dropped"))
         .toList();
   }
 

@@ -47,6 +47,7 @@ final class ExternalRowStore extends ForwardingStore
   private final DatabaseMonitor monitor;
   private final RowCache cache;
   private final DirtySet dirtySet;
+  private final DirtyMemory dirtyMemory;
   private final PendingTables pendingTables;
   private final PinnedRows pinnedRows;
   private final RetainedBatches retainedBatches;
@@ -73,6 +74,7 @@ final class ExternalRowStore extends ForwardingStore
     this.link = replicaLink.withLoop(store.loop());
     this.replicaLoop = replicaLink.loop();
     this.monitor = monitor;
+    this.dirtyMemory = dirtyMemory;
     this.dryRuns = new DryRunQueue(link);
     this.cache = new RowCache(store.getCache(), link::getCatalog);
     this.dirtySet = new DirtySet(store, dirtyRecords, oldestWrite, dirtyMemory);
@@ -195,7 +197,7 @@ final class ExternalRowStore extends ForwardingStore
           "an add that was prepared before its table was altered or attached is still pending";
     }
     if (problem == null) {
-      view.open(flusher, pendingTables);
+      view.open(flusher, pendingTables, byteCount -> !dirtyMemory.exceedsHalfOfShare(byteCount));
     } else {
       view.fail(problem);
     }

@@ -9,7 +9,6 @@ import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.ShardView;
-import io.twofold.replication.external.FenceRange;
 import io.twofold.replication.external.ReadCancellation;
 import io.twofold.rowstore.format.RowKeys;
 import java.util.ArrayDeque;
@@ -20,13 +19,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The view of a shard whose rows are external: a view of its replicated store, which has the dirty
- * rows, over a snapshot of the database. Flushes pause until that snapshot is open, so it has no
- * row that is newer than the view, or until the view is closed.
+ * rows, over a snapshot of the database. {@link OverwrittenRows} keeps later flushes out of the
+ * view until that snapshot is open, or the view is closed.
  */
 final class ExternalView implements ShardView {
   private static final int POLL_INTERVAL_MS = 10;
@@ -47,10 +46,10 @@ final class ExternalView implements ShardView {
   /** Is also read by the worker that opens the snapshot. */
   private volatile boolean isClosed;
 
-  private @Nullable Flusher pausedFlusher;
+  private @Nullable OverwrittenRows overwrittenRows;
   private boolean isBusy = true;
   private RowDatabase.@Nullable Snapshot snapshot;
-  private List<Entry> dirtyRows = List.of();
+  private List<Entry> overlayRows = List.of();
   private @Nullable String problem;
 
   /** {@code link} must have a loop that outlasts the leadership. */
@@ -60,28 +59,24 @@ final class ExternalView implements ShardView {
     this.caller = link.createCaller();
   }
 
-  void open(Flusher flusher, PendingTables pendingTables) {
-    flusher.pause();
-    pausedFlusher = flusher;
-    FenceRange fence = flusher.getFence();
-    long minFence = fence.getMin();
-    long maxFence = fence.getMax();
-    openSnapshot(pendingTables, found -> flusher.findMismatch(found, minFence, maxFence));
+  /** {@code fitsMemory} limits the bytes of the {@link OverwrittenRows}. */
+  void open(Flusher flusher, PendingTables pendingTables, LongPredicate fitsMemory) {
+    overwrittenRows = new OverwrittenRows(link, caller, flusher, fitsMemory);
+    overwrittenRows.start();
+    openSnapshot(pendingTables, overwrittenRows);
   }
 
   private void resumeFlusher() {
-    Flusher flusher = pausedFlusher;
-    pausedFlusher = null;
-    if (flusher != null) {
-      flusher.resume();
+    if (overwrittenRows != null) {
+      overwrittenRows.end();
+      overwrittenRows = null;
     }
   }
 
-  private void openSnapshot(
-      PendingTables pendingTables, LongFunction<@Nullable String> fenceCheck) {
+  private void openSnapshot(PendingTables pendingTables, OverwrittenRows overwritten) {
     boolean isCatalogCurrent = link.getCatalog().version() == caller.catalog().version();
     if (isCatalogCurrent && pendingTables.hasUnexpiredWait()) {
-      link.loop().schedule(POLL_INTERVAL_MS, () -> openSnapshot(pendingTables, fenceCheck));
+      link.loop().schedule(POLL_INTERVAL_MS, () -> openSnapshot(pendingTables, overwritten));
       return;
     }
     List<Catalog.Table> tables = new ArrayList<>();
@@ -105,13 +100,14 @@ final class ExternalView implements ShardView {
           resumeFlusher();
           snapshot = opened;
           catalogConfirmation.complete(true);
-          String validationError = isClosed ? CLOSED_CAUSE : fenceCheck.apply(opened.getFence());
+          String validationError =
+              isClosed ? CLOSED_CAUSE : overwritten.findMismatch(opened.getFence());
           if (validationError == null) {
             localView.scan(
                 DirtySet.FIRST_KEY,
                 DirtySet.END_KEY,
                 Integer.MAX_VALUE,
-                this::onDirtyRows,
+                page -> onDirtyRows(page, overwritten, opened.getFence()),
                 this::fail);
           } else {
             fail(validationError);
@@ -182,8 +178,9 @@ final class ExternalView implements ShardView {
         });
   }
 
-  private void onDirtyRows(ShardView.Page page) {
-    dirtyRows = page.entries().stream().map(DirtySet::toRow).toList();
+  private void onDirtyRows(ShardView.Page page, OverwrittenRows overwritten, long fence) {
+    overlayRows =
+        overwritten.listOverlay(fence, page.entries().stream().map(DirtySet::toRow).toList());
     finishTask();
   }
 
@@ -209,7 +206,7 @@ final class ExternalView implements ShardView {
         link.workers().viewReaders(),
         () ->
             new MergedScan(range, query.maxCount(), query.maxBytes(), cancellation::isCancelled)
-                .readPage(link, source, tables, dirtyRows),
+                .readPage(link, source, tables, overlayRows),
         page -> {
           cancellation.stopPolling();
           if (cancellation.isCancelled()) {

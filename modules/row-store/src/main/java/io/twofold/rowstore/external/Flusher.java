@@ -4,6 +4,7 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.external.FenceRange;
 import io.twofold.rowstore.format.RowKeys;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,7 @@ final class Flusher implements FenceRange.Format {
   /** When the batch that the database has not answered was sent, or {@link Long#MAX_VALUE}. */
   private long sendTimeMs = Long.MAX_VALUE;
 
-  private int pauseCount;
+  private final List<Pause> pauses = new ArrayList<>();
   private RowDatabase.@Nullable Batch unsentBatch;
   private @Nullable String problem;
   private boolean isRejected;
@@ -47,6 +48,28 @@ final class Flusher implements FenceRange.Format {
 
   /** The tables whose rows stay dirty, so that they do not fail the flushes of the others. */
   private Set<Integer> blockedTableIds = Set.of();
+
+  /** Keeps every batch from being sent, except those that it has admitted, until it ends. */
+  final class Pause {
+    private long maxAdmittedNumber;
+
+    /** Returns the batch that waits for this pause, or null. */
+    RowDatabase.@Nullable Batch findHeldBatch() {
+      return unsentBatch != null && unsentBatch.number() > maxAdmittedNumber ? unsentBatch : null;
+    }
+
+    void admitBatch(long number) {
+      maxAdmittedNumber = number;
+      sendUnlessPaused();
+    }
+
+    /** May be repeated. */
+    void end() {
+      if (pauses.remove(this)) {
+        sendUnlessPaused();
+      }
+    }
+  }
 
   Flusher(
       ReplicatedStore store,
@@ -169,14 +192,10 @@ final class Flusher implements FenceRange.Format {
     }
   }
 
-  /** Sends no further batch until a matching {@link #resume}. */
-  void pause() {
-    pauseCount++;
-  }
-
-  void resume() {
-    pauseCount--;
-    sendUnlessPaused();
+  Pause beginPause() {
+    Pause pause = new Pause();
+    pauses.add(pause);
+    return pause;
   }
 
   /** Starts a flush, unless one is in progress or the database is current. */
@@ -223,7 +242,7 @@ final class Flusher implements FenceRange.Format {
 
   private void sendUnlessPaused() {
     RowDatabase.Batch batch = unsentBatch;
-    if (batch == null || pauseCount > 0) {
+    if (batch == null || pauses.stream().anyMatch(pause -> pause.findHeldBatch() != null)) {
       return;
     }
     unsentBatch = null;

@@ -1,7 +1,6 @@
 package io.twofold.rowstore.external;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
@@ -31,10 +30,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes that overlap a call of the database, in orders that random delays rarely produce. */
 class ExternalRowStoreTest {
@@ -165,15 +165,44 @@ class ExternalRowStoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "flushes pause until the snapshot is open or its cut has failed",
-      withExceptions = MultipleFailuresError.class)
   void viewThatWaitsForItsSnapshotDelaysNoFlushForSeconds() {
     openViewBeforeAWrite();
 
     world.runFor(2_000);
 
-    assertAll(() -> assertThat(heldFlushes).isNotEmpty());
+    assertThat(heldFlushes).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void viewHasNoRowThatWasFlushedWhileItWaitedForItsSnapshot(boolean isLastBatchWritten) {
+    byte[] otherKey =
+        new ByteWriter().writeRaw(RowKeys.encodeTablePrefix(1)).writeBoolean(false).toByteArray();
+    ShardView view = openViewBeforeAWrite();
+    runOnLoop(() -> store.put(otherKey, encodeRow(2)));
+    world.runFor(1_000);
+    runOnLoop(heldFlushes.removeFirst());
+    runOnLoop(() -> store.delete(KEY));
+    world.runFor(1_000);
+    if (isLastBatchWritten) {
+      runOnLoop(heldFlushes.removeFirst());
+    }
+
+    List<ShardView.Page> pages = new ArrayList<>();
+    runOnLoop(
+        () ->
+            view.scan(
+                otherKey,
+                RowKeys.encodeTablePrefix(2),
+                Integer.MAX_VALUE,
+                pages::add,
+                Assertions::fail));
+    runOnLoop(heldViewCalls.removeFirst());
+    runOnLoop(heldViewCalls.removeFirst());
+
+    assertThat(pages.getFirst().entries())
+        .extracting(ReplicatedStore.Entry::value)
+        .containsExactly(encodeRow(1));
   }
 
   private ShardView openViewBeforeAWrite() {

@@ -1,8 +1,8 @@
 package io.twofold.simulator.scripted;
 
-import io.twofold.model.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.Operation;
@@ -159,11 +159,16 @@ final class StandbyPromotionTest extends ScriptedCluster {
     commit(first.increment());
     cluster.changeSchema(new SchemaChange.DetachTable(StoreKind.TABLE));
     world.runFor(1_000);
-    return getGateway().node().cluster().changeSchema(new SchemaChange.AttachTable(StoreKind.TABLE));
+    return getGateway()
+        .node()
+        .cluster()
+        .changeSchema(new SchemaChange.AttachTable(StoreKind.TABLE));
   }
 
   private boolean isTableInCatalog() {
-    return waitFor(getGateway().node().cluster().getCatalog()).tables().containsKey(StoreKind.TABLE);
+    return waitFor(getGateway().node().cluster().getCatalog())
+        .tables()
+        .containsKey(StoreKind.TABLE);
   }
 
   /** Replaces the leaders, and so empties their caches. */

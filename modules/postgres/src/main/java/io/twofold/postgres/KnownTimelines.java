@@ -19,12 +19,6 @@ final class KnownTimelines {
           "('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8",
           "greatest((pg_control_recovery()).min_recovery_end_timeline, (pg_control_checkpoint()).timeline_id)");
 
-  private static final String QUERY =
-      """
-      SELECT concat(current_setting('twofold.system_identifier', true), '/', oid), %s
-      FROM pg_database WHERE datname = current_database()
-      """;
-
   private final Map<String, Long> numbersBySystemId = new ConcurrentHashMap<>();
   private volatile @Nullable String latestSystemId;
 
@@ -52,7 +46,11 @@ final class KnownTimelines {
       try {
         return session
             .query(
-                QUERY.formatted(expression),
+                """
+                SELECT concat(current_setting('twofold.system_identifier', true), '/', oid), %s
+                FROM pg_database WHERE datname = current_database()
+                """
+                    .formatted(expression),
                 row -> new ServerTimeline(row.getString(1), row.getLong(2)))
             .getFirst();
       } catch (SQLException e) {

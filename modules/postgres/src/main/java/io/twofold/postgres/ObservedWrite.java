@@ -29,20 +29,6 @@ final class ObservedWrite {
       """
           .formatted(SETTING_NAMES, PARAMETER_PREFIX);
 
-  /**
-   * Takes the statement, {@link #SETTING_NAMES} and their values, which it restores. The aggregate
-   * completes the statement before the rest is evaluated.
-   */
-  private static final String OBSERVED_COPY =
-      """
-      COPY (WITH observed(result) AS MATERIALIZED (%s)
-            SELECT coalesce(min(result::text), ''), CASE WHEN pg_stat_clear_snapshot()::text = '' THEN
-                EXISTS (SELECT FROM pg_stat_progress_copy WHERE pid = pg_backend_pid()) END,
-              (SELECT count(set_config(name, value, true)) > 0 FROM unnest(%s, %s::text[]) saved(name, value)
-                WHERE current_setting(name) <> value)
-            FROM observed) TO STDOUT
-      """;
-
   /** The conditions that an operand causes, and never a role or a search path. */
   private static final String DATA_CONDITION =
       """
@@ -132,11 +118,7 @@ final class ObservedWrite {
             .queryStrings(
                 SET_PARAMETERS, session.createArray("text", parameters.toArray(String[]::new)))
             .getFirst();
-    String[] fields =
-        session
-            .copyOut(
-                OBSERVED_COPY.formatted(statement, SETTING_NAMES, SqlSession.quoteText(settings)))
-            .split("[\t\n]", -1);
+    String[] fields = session.copyOut(formatCopy(statement, settings)).split("[\t\n]", -1);
     hasChangedSettings |= fields[2].equals("t");
     // With track_activities = off there is never a report.
     mayHaveCaughtError |= !fields[1].equals("t");
@@ -160,5 +142,21 @@ final class ObservedWrite {
                 .formatted(DATA_CONDITION),
             POSSIBLE_HANDLER)
         : List.of();
+  }
+
+  /**
+   * The aggregate completes {@code statement} before the report is read and {@code settings} are
+   * restored.
+   */
+  private static String formatCopy(String statement, String settings) {
+    return """
+      COPY (WITH observed(result) AS MATERIALIZED (%s)
+            SELECT coalesce(min(result::text), ''), CASE WHEN pg_stat_clear_snapshot()::text = '' THEN
+                EXISTS (SELECT FROM pg_stat_progress_copy WHERE pid = pg_backend_pid()) END,
+              (SELECT count(set_config(name, value, true)) > 0 FROM unnest(%s, %s::text[]) saved(name, value)
+                WHERE current_setting(name) <> value)
+            FROM observed) TO STDOUT
+      """
+        .formatted(statement, SETTING_NAMES, SqlSession.quoteText(settings));
   }
 }

@@ -36,6 +36,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A backup's documents outlast MongoDB's snapshot history, a page twice takes two minutes, or a change stays pending for two minutes. | [Delays of a backup](bugs/backup-failed-on-a-delay-that-would-pass.md) | `MongoBackupTimeoutTest.backupOutlastsTheSnapshotHistory`, `BackupSimulationTest.backupWaitsForAPageOfOverFourMinutes`. The pending change would take two minutes of real time |
 | Buffers exceed the memory plan. | [The plan](memory-plan.md), [dry runs](bugs/dry-run-fetched-a-value-without-a-limit.md) | None: no load is known that exhausts the heap |
 | Over 2,048 expired rows reference each other in one cycle. | [`user6-6`](bugs/rows-in-a-cycle-never-expired.md) | `ReferencedRowExpiryTest.ringBeyondTheLimitOfASearchIsDeleted` |
+| A document is written under fast clocks. | [Future write times](bugs/document-written-under-fast-clocks-expires-late.md) | `RecordExpiryTest.documentWrittenWhileAllClocksAreAheadExpiresOnTime` |
 | A shard is split. | [Splits](splits.md#the-pause-on-real-processes) | None: the long pauses were measured on shared cores, and the simulator does not model CPU time |
 | A unique index or foreign key is added while the nodes are short of CPU. | [Independent check](independent-check.md#the-built-in-stores) | None: the check [no longer starts again](bugs/constraint-check-started-again.md), and the simulator does not model CPU time |
 | Before `cluster finalize`, a column is renamed between the addition of a unique index on it and a resend of that request. | [`repairs8-4`](bugs/renamed-index-was-reported-as-undone.md) | `InterruptedConstraintCheckTest.resentAdditionRecognizesItsIndexAfterARenameBeforeTheFinalization` |

@@ -82,7 +82,7 @@ final class BackgroundChecks {
       return CompletableFuture.completedFuture(true);
     }
     return transactions
-        .submit(new Request.OpenSnapshot(0))
+        .submit(new Request.OpenSnapshot(SnapshotScan.LEASE_MS))
         .thenCompose(
             reply -> {
               String snapshot = reply.handle();

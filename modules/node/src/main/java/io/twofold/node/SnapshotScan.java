@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
  * snapshot is lost, the scan continues in a new one. A document is listed without its value.
  */
 public final class SnapshotScan {
-  private static final int LEASE_MS = 10_000;
+  /** Short, since nobody closes the snapshot of a node that stops. */
+  static final int LEASE_MS = 10_000;
+
   private static final int MIN_INDEX_PAGE_SIZE = 50;
 
   /** Keeps a page of documents small, since hardly any has a value at this path. */

@@ -102,8 +102,11 @@ public final class ExpiryWorkload {
    * @param deadlineMs that of a record which was written after the final policy, or else 0
    */
   private record Presence(long timeMs, long presentMs, boolean mayBeDatedAhead, long deadlineMs) {
-    Presence withPresentMs(long newPresentMs) {
-      return new Presence(timeMs, newPresentMs, mayBeDatedAhead, deadlineMs);
+    /** A shard dates a write when it applies the commit, which only the first read proves. */
+    Presence withRead(long sentMs, boolean hasClockBeenAhead) {
+      boolean isFirstRead = presentMs == timeMs && deadlineMs == 0;
+      return new Presence(
+          timeMs, sentMs, mayBeDatedAhead || (isFirstRead && hasClockBeenAhead), deadlineMs);
     }
   }
 
@@ -265,7 +268,9 @@ public final class ExpiryWorkload {
                 "key %d of %s was not deleted in time: %s".formatted(key, store, presence));
             finishKey();
           } else {
-            scheduleAccess(key, presence.withPresentMs(sentMs));
+            scheduleAccess(
+                key,
+                presence.withRead(sentMs, !store.isTable() && clockErrors.hasClockBeenAhead()));
           }
         });
   }

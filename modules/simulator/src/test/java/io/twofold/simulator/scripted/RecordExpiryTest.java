@@ -255,6 +255,23 @@ final class RecordExpiryTest extends RestorableCluster {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a write time in the future is not corrected when the clocks are",
+      withExceptions = MultipleFailuresError.class)
+  void documentWrittenWhileAllClocksAreAheadExpiresOnTime() {
+    startWithPolicy(StoreKind.DOCUMENTS);
+    setAllClockOffsets(YEAR_MS);
+    world.runFor(1_000);
+    commit(createPut(0));
+    setAllClockOffsets(0);
+
+    world.runFor(2 * PERIOD_MS + MAX_DELAY_MS);
+
+    long documentCount = countRecords(1);
+    assertAll(() -> assertThat(documentCount).isZero());
+  }
+
+  @Test
   void documentWrittenWhileAllClocksAreBehindIsKept() {
     startWithPolicy(StoreKind.DOCUMENTS);
     world.runFor(500);

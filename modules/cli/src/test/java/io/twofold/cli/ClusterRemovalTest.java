@@ -1,5 +1,7 @@
 package io.twofold.cli;
 
+import org.junitpioneer.jupiter.StdIo;
+import org.junitpioneer.jupiter.StdErr;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.configuration.ConfigFile;
@@ -69,7 +71,9 @@ class ClusterRemovalTest {
   }
 
   @Test
-  void removalThroughTheRemovedNodeReturnsUnderTls(@TempDir Path directory) throws Exception {
+  @StdIo
+  void removalThroughTheRemovedNodeReturnsUnderTls(@TempDir Path directory, StdErr log)
+      throws Exception {
     ClusterConfig config = createConfig(Settings.DEFAULTS.with("security", "tls"));
     Path configFile = directory.resolve("cluster.yaml");
     CredentialDirectory.locateBeside(configFile).create(config);
@@ -111,6 +115,11 @@ class ClusterRemovalTest {
               "--ca-file=" + directory.resolve("ca.pem"),
               "--token-file=" + directory.resolve("secrets/admin.token"))
           .assertFailure("db0 has been removed");
+      Waiting.waitUntil(
+          Duration.ofSeconds(20), () -> log.capturedString().contains("This node was removed"));
     }
+    assertThat(log.capturedString())
+        .doesNotContain("SSLEngine closed already")
+        .containsOnlyOnce("This node was removed from the cluster");
   }
 }

@@ -1,5 +1,6 @@
 package io.twofold.runtime.system;
 
+import io.netty.handler.ssl.SslClosedEngineException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -292,7 +293,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
     if (!(cause instanceof IOException)) {
       logRejection(cause.toString());
-    } else if (link != null) {
+    } else if (link != null && !(cause instanceof SslClosedEngineException)) {
+      // That exception follows an orderly close, which a removed node gets for each of its dials.
       LOG.info("Lost the connection with node {}: {}", link.getPeerNodeId(), cause.getMessage());
     }
     context.close();

@@ -44,6 +44,8 @@ import org.slf4j.LoggerFactory;
  * identity from the peers. A cluster identity is presented only once it is durable.
  */
 public final class NodeIdentity {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
+
   private static final Logger logger = LoggerFactory.getLogger(NodeIdentity.class);
   private static final String RELEASE_KEY = "release";
 
@@ -203,6 +205,9 @@ public final class NodeIdentity {
                   && (clusterIdentity.toIdentity(Map.of()).matches(peer)
                       || (!clusterIdentity.hasFoundingId()
                           && clusterIdentity.findAdoptable(peer).isPresent()))) {
+                if (!isRemoved) {
+                  LOG.warn("This node was removed from the cluster, and cannot rejoin; stop it");
+                }
                 isRemoved = true;
               }
             });

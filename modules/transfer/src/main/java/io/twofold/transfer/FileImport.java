@@ -51,8 +51,9 @@ public final class FileImport {
     }
   }
 
+  /** {@code mayOvertake} says whether an earlier batch was in flight. */
   private record SentBatch(
-      List<InputRecord> records, CompletableFuture<Boolean> isFromEarlierRun) {}
+      String name, List<InputRecord> records, boolean mayOvertake, CompletableFuture<Boolean> isFromEarlierRun) {}
 
   private FileImport(InputFile file, ImportTarget target, BatchWriter writer) {
     this.file = file;
@@ -123,18 +124,35 @@ public final class FileImport {
     sentKeys.addAll(keys);
     sentCharacterCount += countCharacters(batch);
     sentBatches.add(
-        new SentBatch(
-            batch,
-            writer.writeBatch(
-                batchName,
-                batch.stream().map(InputRecord::operation).toList(),
-                batch.stream().map(InputRecord::attributes).toList())));
+        new SentBatch(batchName, batch, !sentBatches.isEmpty(), writeBatch(batchName, batch)));
+  }
+
+  private CompletableFuture<Boolean> writeBatch(String batchName, List<InputRecord> batch) {
+    return writer.writeBatch(
+        batchName,
+        batch.stream().map(InputRecord::operation).toList(),
+        batch.stream().map(InputRecord::attributes).toList());
+  }
+
+  /** Repeats a batch with a duplicate in a unique index, since an earlier one may have freed it. */
+  private boolean awaitResult(SentBatch sent) {
+    try {
+      return sent.isFromEarlierRun().join();
+    } catch (CompletionException e) {
+      if (sent.mayOvertake()
+          && e.getCause() instanceof TwofoldException cause
+          && cause.getError().code() == ErrorCode.ALREADY_EXISTS
+          && !isKeyConflict(cause.getError())) {
+        return writeBatch(sent.name(), sent.records()).join();
+      }
+      throw e;
+    }
   }
 
   private void awaitOldestBatch() {
     SentBatch sent = sentBatches.remove();
     try {
-      if (sent.isFromEarlierRun().join()) {
+      if (awaitResult(sent)) {
         skippedCount += sent.records().size();
       } else {
         importedCount += sent.records().size();

@@ -1,5 +1,8 @@
 package io.twofold.transfer;
 
+import io.twofold.model.TwofoldException;
+import io.twofold.model.ErrorCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,6 +61,40 @@ class FileImportTest {
         new InputFile(path, UTF_8, () -> new JsonLinesParser(target)), target, "", writer);
 
     assertThat(batches).hasSize(3);
+  }
+
+  /** The first batch frees a unique value that the second needs, and the third is invalid. */
+  @Test
+  void batchThatOvertookAnotherIsRepeatedAfterADuplicateValue(@TempDir Path directory)
+      throws IOException {
+    Path path =
+        Files.write(
+            directory.resolve("c.jsonl"),
+            IntStream.range(0, 600).mapToObj("{\"key\":\"%d\",\"value\":1}"::formatted).toList());
+    ImportTarget target =
+        new ImportTarget.DocumentCollection(
+            Catalog.EMPTY.apply(new SchemaChange.CreateCollection("c")),
+            "c",
+            true,
+            false,
+            ExternalLimits.NONE);
+    InputFile file = new InputFile(path, UTF_8, () -> new JsonLinesParser(target));
+    List<String> firstLines = new ArrayList<>();
+    BatchWriter writer =
+        (batchName, _, _) -> {
+          String line = batchName.split("/", -1)[1];
+          boolean commits = line.equals("1") || (line.equals("251") && firstLines.contains(line));
+          firstLines.add(line);
+          return commits
+              ? CompletableFuture.completedFuture(false)
+              : CompletableFuture.failedFuture(
+                  TwofoldException.invalid(ErrorCode.ALREADY_EXISTS, "a duplicate value"));
+        };
+
+    assertThatThrownBy(() -> FileImport.writeRecords(file, target, "", writer))
+        .hasMessageContaining("The records before line 501 are imported");
+
+    assertThat(firstLines).containsExactly("1", "251", "501", "251", "501");
   }
 
   @Test

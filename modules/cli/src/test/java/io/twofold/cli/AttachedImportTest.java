@@ -217,6 +217,26 @@ class AttachedImportTest {
   }
 
   @Test
+  void adviceForAnAdoptedForeignKeyLetsTheImportSucceed() throws SQLException {
+    String definition = "CREATE TABLE t (id int8 PRIMARY KEY, parent int8 REFERENCES t)";
+    attachTable(definition + "; INSERT INTO t VALUES (1, 2), (2, 1)");
+    Path export = ImportFixtures.exportCluster(cluster, directory);
+    dropTable();
+    attachTable(definition);
+
+    ImportFixtures.runImport(cluster, export).assertFailure("drop its constraint in PostgreSQL");
+    runTableCommand("detach t");
+    attachTable("ALTER TABLE t DROP CONSTRAINT t_parent_fkey");
+    ImportFixtures.runImport(cluster, export).assertSuccess();
+    runTableCommand("detach t");
+    attachTable("ALTER TABLE t ADD FOREIGN KEY (parent) REFERENCES t");
+
+    assertThat(listValues("id")).hasSize(2);
+    assertThat(cluster.getService().getCatalog().join().getTable("t").indexes().hasForeignKey())
+        .isTrue();
+  }
+
+  @Test
   void copyNamesAUniqueIndexThatItCannotCheck() throws SQLException {
     attachTable("CREATE TABLE t (id int8 PRIMARY KEY, period timetz, due time)");
     runTableCommand("add-index t by_period period --unique");

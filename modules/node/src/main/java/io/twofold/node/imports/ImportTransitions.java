@@ -109,8 +109,12 @@ final class ImportTransitions {
         // The batches, and the deletions of an abort, come in any order.
         throw TwofoldException.invalid(
             ErrorCode.MALFORMED,
-            "a foreign key links %s; drop that index first. The import adds those of the export"
-                .formatted(store));
+            "a foreign key links %s; %s. The import adds those of the export"
+                .formatted(
+                    store,
+                    table.attachedVersion() == 0
+                        ? "drop that index first"
+                        : "detach the linked tables, drop its constraint in PostgreSQL if it has one there, and attach them again"));
       }
     }
     if (records.size() >= MAX_IMPORT_COUNT) {

@@ -35,6 +35,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A node stops while it holds a snapshot, or a coordinator node cannot reach it. | Entry 27, [`core9-3`](bugs/cut-link-lost-a-snapshot.md) | `SnapshotTest.survivesTheStopOfOneNode`, `isReadThroughANodeThatIsCutFromOneView` |
 | A backup's documents outlast MongoDB's snapshot history, a page twice takes two minutes, or a change stays pending for two minutes. | [Delays of a backup](bugs/backup-failed-on-a-delay-that-would-pass.md) | `MongoBackupTimeoutTest.backupOutlastsTheSnapshotHistory`, `BackupSimulationTest.backupWaitsForAPageOfOverFourMinutes`. The pending change would take two minutes of real time |
 | Buffers exceed the memory plan. | [The plan](memory-plan.md), [dry runs](bugs/dry-run-fetched-a-value-without-a-limit.md) | None: no load is known that exhausts the heap |
+| Some 100,000 expired rows of a shard wait for their children. | [`archive6-6`](bugs/referenced-rows-stored-aborts.md) | None: the simulator does not model CPU time, and on real processes the result depends on the machine |
 | Over 2,048 expired rows reference each other in one cycle. | [`user6-6`](bugs/rows-in-a-cycle-never-expired.md) | `ReferencedRowExpiryTest.ringBeyondTheLimitOfASearchIsDeleted` |
 | A document is written under fast clocks. | [Future write times](bugs/document-written-under-fast-clocks-expires-late.md) | `RecordExpiryTest.documentWrittenWhileAllClocksAreAheadExpiresOnTime` |
 | A shard is split. | [Splits](splits.md#the-pause-on-real-processes) | None: the long pauses were measured on shared cores, and the simulator does not model CPU time |

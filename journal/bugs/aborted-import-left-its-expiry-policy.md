@@ -8,7 +8,7 @@ Entry: `operator8-4`. Found by a tester of the operator's tools.
 
 **Fix.** The catalog change that decides to publish adds the policies, so no abort can follow them. An import names each store whose own policy differs from the export's, before it writes.
 
-**What failed.** The first fix had an abort and a backup remove the paused policies of the import's stores. That also removed a paused policy which a store had of its own.
+**What failed.** The first fix had an abort and a backup remove the paused policies of the import's stores. That also removed a paused policy which a store had of its own. And it missed a copied policy that `expiry resume` had started meanwhile (`operator9-6`, found by a tester of the operator's tools).
 
 **Tests.** `ImportVisibilityTest.importHasNoPolicyOfItsExportWhileItCanBeAborted`, `abortAndBackupKeepAStoresOwnPausedPolicy` and `importNamesAPolicyThatItsExportLacks`.
 

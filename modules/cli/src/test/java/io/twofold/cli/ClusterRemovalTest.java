@@ -1,7 +1,5 @@
 package io.twofold.cli;
 
-import org.junitpioneer.jupiter.StdIo;
-import org.junitpioneer.jupiter.StdErr;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.configuration.ConfigFile;
@@ -26,6 +24,8 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.StdErr;
+import org.junitpioneer.jupiter.StdIo;
 
 @Timeout(180)
 class ClusterRemovalTest {

@@ -53,7 +53,10 @@ public final class FileImport {
 
   /** {@code mayOvertake} says whether an earlier batch was in flight. */
   private record SentBatch(
-      String name, List<InputRecord> records, boolean mayOvertake, CompletableFuture<Boolean> isFromEarlierRun) {}
+      String name,
+      List<InputRecord> records,
+      boolean mayOvertake,
+      CompletableFuture<Boolean> isFromEarlierRun) {}
 
   private FileImport(InputFile file, ImportTarget target, BatchWriter writer) {
     this.file = file;

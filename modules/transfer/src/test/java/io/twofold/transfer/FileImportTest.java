@@ -1,20 +1,20 @@
 package io.twofold.transfer;
 
-import io.twofold.model.TwofoldException;
-import io.twofold.model.ErrorCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TransactionService;
+import io.twofold.model.TwofoldException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

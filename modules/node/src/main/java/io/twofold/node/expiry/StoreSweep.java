@@ -32,9 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The passes over one shard's part of a table or collection. Each page's expired records are one
- * transaction. If foreign keys make that fail, a {@link ReferenceSearch} chooses the rows. If a
- * record does, each gets a transaction of its own. After any other failure the page is scanned
- * again at half the size.
+ * transaction. If foreign keys make that fail, a {@link ReferenceSearch} chooses the rows, and
+ * precedes the next page's transaction. If a record does, each gets a transaction of its own. After
+ * any other failure the page is scanned again at half the size.
  */
 final class StoreSweep {
   private static final InternalLimit PAGE_SIZE =
@@ -82,6 +82,10 @@ final class StoreSweep {
   private int pageSize;
   private int rescanCount;
   private boolean isBusy;
+
+  /** Whether the last search kept a row, so that the next page's deletion would probably abort. */
+  private boolean searchesFirst;
+
   private long answeredScanCount;
 
   /** What a shard stores of a sweep. */
@@ -222,12 +226,16 @@ final class StoreSweep {
             completePage(source, pageCursor, page);
             return;
           }
+          Runnable onCompleted = () -> completePage(source, pageCursor, page);
+          if (searchesFirst) {
+            deleteUnreferenced(source, query.catalog(), current, page.candidates(), onCompleted);
+            return;
+          }
           deleteRecords(
               page.candidates(),
               List.of(this),
               List.of(current),
               reply -> {
-                Runnable onCompleted = () -> completePage(source, pageCursor, page);
                 if (reply.isCommitted()) {
                   onCompleted.run();
                 } else if (isReferenceAtFault(reply, query)) {
@@ -320,6 +328,8 @@ final class StoreSweep {
                 (deletion, failure) ->
                     loop.execute(
                         () -> {
+                          searchesFirst =
+                              failure == null && deletion.rows().size() < candidates.size();
                           if (failure != null) {
                             deleteSeparately(candidates, current, onCompleted);
                           } else if (deletion.rows().isEmpty()) {

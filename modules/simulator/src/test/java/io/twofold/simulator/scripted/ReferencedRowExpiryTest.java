@@ -166,6 +166,24 @@ final class ReferencedRowExpiryTest extends ConstrainedCluster {
   }
 
   @Test
+  void pagesOfRowsThatWaitForTheirChildrenAreNotLockedAgain() {
+    createLinkedTables(SHIFTS, ASSIGNMENTS);
+    commit(
+        createPuts(
+            1_000,
+            id -> List.of(putRow(SHIFTS, id, 0, PAST), putRow(ASSIGNMENTS, id, id, Value.NULL))));
+    setPolicy(SHIFTS);
+    world.runFor(MAX_DELAY_MS);
+    long failedCount = world.getCounter("twofold.expiry.failed.batches");
+
+    commit(putRow(SHIFTS, 1_000, 0, PAST));
+    world.runFor(MAX_DELAY_MS);
+
+    assertThat(countRows(SHIFTS, 1_001)).isEqualTo(1_000);
+    assertThat(world.getCounter("twofold.expiry.failed.batches")).isEqualTo(failedCount);
+  }
+
+  @Test
   void splitCountsNoDeletionAgain() {
     createLinkedTables(SHIFTS);
     commit(createPuts(100, id -> List.of(putRow(SHIFTS, id, id, PAST))));

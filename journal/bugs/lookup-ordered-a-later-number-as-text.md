@@ -8,6 +8,7 @@
 
 **Fix.** R117. From cluster version 7 an entry holds a sort key for a `numeric`, `oid`, `interval`, `inet` or `cidr`, which equal values share. The index's definition names the sort types, so no later change of a column can alter the encoding under one id.
 Each catalog change, the finalization and a restore give an index a new id if its sort types are outdated, and the shards build it again. A sort key does not count toward the 1,024 bytes of a row's indexed values, so every row that had an entry keeps one.
+An enum's sort key is the position of its label. The catalog records the labels at an attachment, after each acceptance, which any change of labels needs, and within a second of the finalization. An enum in the first column has none, since no lookup by a key depends on its order.
 Fingerprints still have the key as it was spelled.
 
 **What failed.** Refusing these lookups broke valid programs (`values7-3`). Sorting on the shard would need no new format, but reads all of the key's entries for each page; it was not built.
@@ -16,4 +17,4 @@ Fingerprints still have the key as it was spelled.
 
 **Cost.** The finalization and an import's publication rebuild such indexes in place: meanwhile their lookups and uniqueness checks get RETRY, and their earlier cursors become INVALID. An entry has a number twice. Until the finalization the order is that of 0.6.0.
 
-**Limits.** Other types are still ordered by their text. That of `jsonb`, `citext` and arrays of text depends on a collation of the server.
+**Limits.** Other types are still ordered by their text, and so is an enum with over 4 KiB of labels, or in the copy of a backup from before cluster version 7. That of `jsonb`, `citext` and arrays of text depends on a collation of the server.

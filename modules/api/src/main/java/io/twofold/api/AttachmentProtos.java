@@ -50,6 +50,7 @@ public final class AttachmentProtos {
         .setGenerated(traits.isGenerated())
         .setUpdateTrigger(traits.hasUpdateTrigger())
         .setComparedType(traits.comparedType())
+        .addAllLabels(traits.labels())
         .build();
   }
 
@@ -61,6 +62,7 @@ public final class AttachmentProtos {
         proto.getComputedDefault(),
         proto.getGenerated(),
         proto.getUpdateTrigger(),
-        proto.getComparedType());
+        proto.getComparedType(),
+        proto.getLabelsList());
   }
 }

@@ -4,6 +4,7 @@ import io.twofold.model.TableIndexes.Index;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Gives the indexes of tables the {@link Index#sortTypes} that their columns need (R117). The
@@ -17,7 +18,18 @@ public final class IndexSortTypes {
   public static final String INTERVAL = "interval";
   public static final String INET = "inet";
 
+  /** The sort type of an enum is this and its labels, with {@link #LABEL_SEPARATOR} before each. */
+  private static final String ENUM = "enum";
+
+  /** No text in PostgreSQL has it. */
+  private static final String LABEL_SEPARATOR = "\0";
+
   private IndexSortTypes() {}
+
+  /** Returns the labels in the sort type of an enum, or an empty list for any other. */
+  public static List<String> listLabels(String sortType) {
+    return Stream.of(sortType.split(LABEL_SEPARATOR, -1)).skip(1).toList();
+  }
 
   /** Returns {@code catalog} if no index changes, and otherwise {@code newVersion} of it. */
   public static Catalog updateIndexes(Catalog catalog, long newVersion) {
@@ -49,13 +61,22 @@ public final class IndexSortTypes {
   /** A foreign key needs the exact text of its values, by which it finds the parent's key. */
   private static List<String> listSortTypes(TableSchema schema, Index index) {
     List<String> sortTypes =
-        index.columns().stream().map(name -> getSortType(schema.getColumn(name).traits())).toList();
+        index.columns().stream()
+            .map(
+                name ->
+                    getSortType(
+                        schema.getColumn(name).traits(), name.equals(index.columns().get(0))))
+            .toList();
     return index.parentTable() != null || sortTypes.stream().allMatch(NONE::equals)
         ? List.of()
         : sortTypes;
   }
 
-  private static String getSortType(SqlTraits traits) {
+  /** An enum in the first column orders no lookup by a key, so it causes no rebuild. */
+  private static String getSortType(SqlTraits traits, boolean isFirstColumn) {
+    if (!traits.labels().isEmpty() && !isFirstColumn) {
+      return ENUM + LABEL_SEPARATOR + String.join(LABEL_SEPARATOR, traits.labels());
+    }
     String type = traits.getComparedType();
     return switch (type) {
       case "numeric", "oid" -> NUMERIC;

@@ -9,7 +9,8 @@ import java.util.stream.Stream;
 
 /**
  * What a column of an attached PostgreSQL table has beyond its {@link ColumnType}. Only an
- * attachment sets it, and a restore or an import keeps only {@link #getComparedType}.
+ * attachment sets it, and a restore or an import keeps only {@link #getComparedType} and the
+ * labels.
  *
  * @param type {@link #REAL}, {@link #CHAR}, the name of a type whose values travel as strings, or
  *     empty
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
  * @param comparedType empty unless {@code type} does not tell how values compare: a {@code numeric}
  *     with its modifier, a user's type that is no enum without its schema, or that of a copy's
  *     source
+ * @param labels those of an enum in their order, or empty if they are not recorded
  */
 public record SqlTraits(
     String type,
@@ -29,14 +31,20 @@ public record SqlTraits(
     boolean hasComputedDefault,
     boolean isGenerated,
     boolean hasUpdateTrigger,
-    String comparedType) {
-  public static final SqlTraits NONE = new SqlTraits("", 0, false, false, false, false, "");
+    String comparedType,
+    List<String> labels) {
+  public static final SqlTraits NONE =
+      new SqlTraits("", 0, false, false, false, false, "", List.of());
 
   /** A float64 that is rounded to 32 bits. */
   public static final String REAL = "real";
 
   /** A {@code char(n)}, which is a string without trailing spaces. */
   public static final String CHAR = "bpchar";
+
+  public SqlTraits {
+    labels = List.copyOf(labels);
+  }
 
   public boolean isReal() {
     return type.equals(REAL);
@@ -67,7 +75,7 @@ public record SqlTraits(
 
   /** Returns the traits of the column's copy in a table that Twofold creates itself. */
   public SqlTraits toCopy() {
-    return NONE.withComparedType(getComparedType());
+    return NONE.withComparedType(getComparedType()).withLabels(labels);
   }
 
   /** Returns whether an insert or put may omit the column, which a dry run then computes. */
@@ -83,12 +91,32 @@ public record SqlTraits(
         hasComputedDefault,
         isGenerated,
         hasUpdateTrigger,
-        comparedType);
+        comparedType,
+        labels);
   }
 
   public SqlTraits withComparedType(String newType) {
     return new SqlTraits(
-        type, maxBytes, isChecked, hasComputedDefault, isGenerated, hasUpdateTrigger, newType);
+        type,
+        maxBytes,
+        isChecked,
+        hasComputedDefault,
+        isGenerated,
+        hasUpdateTrigger,
+        newType,
+        labels);
+  }
+
+  public SqlTraits withLabels(List<String> newLabels) {
+    return new SqlTraits(
+        type,
+        maxBytes,
+        isChecked,
+        hasComputedDefault,
+        isGenerated,
+        hasUpdateTrigger,
+        comparedType,
+        newLabels);
   }
 
   public SqlTraits withMaxBytes(int byteCount) {
@@ -99,26 +127,35 @@ public record SqlTraits(
         hasComputedDefault,
         isGenerated,
         hasUpdateTrigger,
-        comparedType);
+        comparedType,
+        labels);
   }
 
   public SqlTraits withCheck() {
     return new SqlTraits(
-        type, maxBytes, true, hasComputedDefault, isGenerated, hasUpdateTrigger, comparedType);
+        type,
+        maxBytes,
+        true,
+        hasComputedDefault,
+        isGenerated,
+        hasUpdateTrigger,
+        comparedType,
+        labels);
   }
 
   public SqlTraits withComputedDefault(boolean isPresent) {
     return new SqlTraits(
-        type, maxBytes, isChecked, isPresent, isGenerated, hasUpdateTrigger, comparedType);
+        type, maxBytes, isChecked, isPresent, isGenerated, hasUpdateTrigger, comparedType, labels);
   }
 
   public SqlTraits withGeneration() {
     return new SqlTraits(
-        type, maxBytes, true, hasComputedDefault, true, hasUpdateTrigger, comparedType);
+        type, maxBytes, true, hasComputedDefault, true, hasUpdateTrigger, comparedType, labels);
   }
 
   public SqlTraits withUpdateTrigger() {
-    return new SqlTraits(type, maxBytes, true, hasComputedDefault, isGenerated, true, comparedType);
+    return new SqlTraits(
+        type, maxBytes, true, hasComputedDefault, isGenerated, true, comparedType, labels);
   }
 
   /** Returns a list such as {@code jsonb, dry run}, which is empty for {@link #NONE}. */
@@ -182,26 +219,28 @@ public record SqlTraits(
 
   /**
    * Returns the next version, in which each column of a table that {@link #isComparedAsEnum} has
-   * the entry of its type in {@code comparedTypes}, or else {@code catalog}.
+   * the compared type and the labels of its type in {@code traitsByType}, or else {@code catalog}.
    */
   public static Catalog addComparedTypes(
-      Catalog catalog, int tableId, Map<String, String> comparedTypes) {
+      Catalog catalog, int tableId, Map<String, SqlTraits> traitsByType) {
     Map<String, Catalog.Table> tables = new LinkedHashMap<>(catalog.tables());
     tables.replaceAll(
         (name, table) ->
             table.id() == tableId
                 ? table.withSchema(
-                    table.schema().mapColumns(column -> addComparedType(column, comparedTypes)))
+                    table.schema().mapColumns(column -> addComparedType(column, traitsByType)))
                 : table);
     return tables.equals(catalog.tables())
         ? catalog
         : catalog.withTables(catalog.version() + 1, tables);
   }
 
-  private static Column addComparedType(Column column, Map<String, String> comparedTypes) {
+  private static Column addComparedType(Column column, Map<String, SqlTraits> traitsByType) {
     SqlTraits traits = column.traits();
-    return traits.isComparedAsEnum()
-        ? column.withTraits(traits.withComparedType(comparedTypes.getOrDefault(traits.type(), "")))
+    SqlTraits current = traitsByType.get(traits.type());
+    return traits.isComparedAsEnum() && current != null
+        ? column.withTraits(
+            traits.withComparedType(current.comparedType).withLabels(current.labels))
         : column;
   }
 

@@ -3,16 +3,19 @@ package io.twofold.node;
 import io.twofold.model.Catalog;
 import io.twofold.model.Role;
 import io.twofold.model.SqlTraits;
+import io.twofold.model.StoreName;
 import io.twofold.replication.LeaderService;
 import io.twofold.runtime.Feature;
 import io.twofold.topology.metadata.ClusterMetadata;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
- * Asks PostgreSQL which of the user's types in attached tables are no enums, and records the answer
- * in the catalog. An attachment before cluster version 7 could not. Thread-safe.
+ * Asks PostgreSQL which of the user's types in attached tables are no enums, and for the labels of
+ * the others, and records the answer in the catalog. An attachment before cluster version 7 could
+ * not, and an acceptance may follow a change of labels. Thread-safe.
  */
 final class ComparedTypeRecorder {
   private static final int POLL_INTERVAL_MS = 1_000;
@@ -28,19 +31,27 @@ final class ComparedTypeRecorder {
 
   /** Returns the service of the metadata shard's leader. */
   static LeaderService createService(SchemaChanger changer) {
+    ComparedTypeRecorder recorder = new ComparedTypeRecorder(changer);
     return LeaderService.createPeriodic(
-        POLL_INTERVAL_MS, new ComparedTypeRecorder(changer)::runRound);
+        POLL_INTERVAL_MS,
+        () -> recorder.runRound(changer.topology().getMetadata().catalog(), _ -> true));
   }
 
-  private CompletableFuture<?> runRound() {
+  /** Records the types of the tables among {@code stores}, before their attachment replies. */
+  static CompletableFuture<?> recordTypes(
+      SchemaChanger changer, Catalog catalog, Predicate<StoreName> stores) {
+    return new ComparedTypeRecorder(changer).runRound(catalog, stores);
+  }
+
+  private CompletableFuture<?> runRound(Catalog catalog, Predicate<StoreName> stores) {
     ClusterMetadata metadata = changer.topology().getMetadata();
     CompletableFuture<?> round = CompletableFuture.allOf();
     if (!changer.externalStores().installsGuards(Role.ROW)
         || !Feature.PRINTED_TYPES.isEnabledAt(metadata.state().clusterVersion())) {
       return round;
     }
-    for (Catalog.Table table : metadata.catalog().tables().values()) {
-      if (needsInspection(table)) {
+    for (Catalog.Table table : catalog.tables().values()) {
+      if (needsInspection(table) && stores.test(StoreName.ofTable(table.schema().name()))) {
         // The next round repeats a table that fails.
         round = round.thenCompose(_ -> recordTypes(table).exceptionally(_ -> null));
       }
@@ -58,20 +69,27 @@ final class ComparedTypeRecorder {
         .externalStores()
         .requireRows("inspect table " + table.schema().name())
         .readComparedTypes(table.schema().name())
-        .thenCompose(types -> updateCatalog(table.id(), types))
+        .thenCompose(types -> updateCatalog(table, types))
         .thenRun(() -> inspectedVersions.put(table.id(), table.attachedVersion()));
   }
 
-  private CompletableFuture<?> updateCatalog(int tableId, Map<String, String> types) {
+  private CompletableFuture<?> updateCatalog(Catalog.Table table, Map<String, SqlTraits> types) {
     Catalog local = changer.topology().getMetadata().catalog();
-    return SqlTraits.addComparedTypes(local, tableId, types).version() == local.version()
+    return addTypes(local, table, types).version() == local.version()
         ? CompletableFuture.allOf()
         : changer
             .topology()
             .updateMetadata(
-                metadata ->
-                    metadata.withCatalog(
-                        SqlTraits.addComparedTypes(metadata.catalog(), tableId, types)))
+                metadata -> metadata.withCatalog(addTypes(metadata.catalog(), table, types)))
             .thenCompose(metadata -> changer.activateCatalog(metadata.catalog()));
+  }
+
+  /** The labels in {@code types} may be outdated if the table has been attached again since. */
+  private static Catalog addTypes(
+      Catalog catalog, Catalog.Table table, Map<String, SqlTraits> types) {
+    Catalog.Table current = catalog.tables().get(table.schema().name());
+    return current == null || current.attachedVersion() > table.attachedVersion()
+        ? catalog
+        : SqlTraits.addComparedTypes(catalog, table.id(), types);
   }
 }

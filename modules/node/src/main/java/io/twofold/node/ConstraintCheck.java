@@ -34,6 +34,7 @@ final class ConstraintCheck implements RunningChecks.Check {
   private final Catalog catalog;
   private final TableSchema schema;
   private final TableIndexes.Index index;
+  private final List<@Nullable Function<String, SortKey>> sortKeyEncoders = new ArrayList<>();
   private final SnapshotScan scan;
   private @Nullable Map<String, Value> lastRow;
 
@@ -47,6 +48,7 @@ final class ConstraintCheck implements RunningChecks.Check {
     this.catalog = catalog;
     this.schema = catalog.getTable(table).schema();
     this.index = index;
+    index.sortTypes().forEach(type -> sortKeyEncoders.add(SortKey.findEncoder(type)));
     this.scan =
         new SnapshotScan(
                 transactions::submit,
@@ -209,7 +211,7 @@ final class ConstraintCheck implements RunningChecks.Check {
   /** As in the index, the two zeros of a float64 are equal, and so are equal sort keys. */
   private Value normalizeValue(int position, Value value) {
     Function<String, SortKey> encoder =
-        index.sortTypes().isEmpty() ? null : SortKey.findEncoder(index.sortTypes().get(position));
+        sortKeyEncoders.isEmpty() ? null : sortKeyEncoders.get(position);
     if (encoder != null && value instanceof Value.Text(String text)) {
       SortKey key = encoder.apply(text);
       return Value.of(key.order() + key.text());

@@ -62,7 +62,8 @@ record SchemaChanger(
                 finishChange(
                     recorded,
                     active ->
-                        waitForStandbys(active, attachedStores)
+                        ComparedTypeRecorder.recordTypes(this, active, attachedStores)
+                            .thenCompose(_ -> waitForStandbys(active, attachedStores))
                             .thenCompose(
                                 _ ->
                                     PendingIndexes.revalidateConstraints(

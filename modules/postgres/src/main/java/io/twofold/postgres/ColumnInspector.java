@@ -9,6 +9,7 @@ import io.twofold.model.Limits;
 import io.twofold.model.SqlTraits;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
+import java.sql.Array;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -30,17 +31,22 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
       SELECT * FROM chain ORDER BY depth DESC LIMIT 1)
       """;
 
+  /** The catalog has an enum's labels once for each column and index, up to this size. */
+  private static final int MAX_LABEL_BYTES = 4_096;
+
   private static final String COLUMNS =
       """
       SELECT attnum, attname, format_type(base.id, base.modifier), format_type(base.id, -1), NOT attnotnull,
         coalesce(pg_get_expr(adbin, adrelid), (SELECT pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE oid = atttypid)),
         attgenerated <> '',
-        EXISTS (SELECT FROM pg_type y JOIN pg_type e ON e.oid IN (y.oid, y.typelem) WHERE y.oid = base.id AND e.typtype = 'e')
+        EXISTS (SELECT FROM pg_type y JOIN pg_type e ON e.oid IN (y.oid, y.typelem) WHERE y.oid = base.id AND e.typtype = 'e'),
+        (SELECT array_agg(enumlabel::text ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = base.id
+          HAVING sum(octet_length(enumlabel::text) + 2) <= %d)
       FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum),
         LATERAL %s base
       WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum
       """
-          .formatted(BASE_TYPE);
+          .formatted(MAX_LABEL_BYTES, BASE_TYPE);
 
   /** The types directly within {@code id} and its row of {@code pg_type}, with nulls and zeros. */
   static final String INNER_TYPES =
@@ -97,7 +103,8 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
       boolean isNullable,
       @Nullable String defaultExpression,
       boolean isGenerated,
-      boolean hasEnum) {}
+      boolean hasEnum,
+      List<String> labels) {}
 
   private record TypePart(
       String column,
@@ -122,7 +129,8 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
                     row.getBoolean(5),
                     row.getString(6),
                     row.getBoolean(7),
-                    row.getBoolean(8)),
+                    row.getBoolean(8),
+                    readLabels(row.getArray(9))),
             qualifiedName)) {
       stored.columnNames.put(sql.number(), sql.name());
       stored.baseTypes.put(sql.name(), sql.castType());
@@ -155,6 +163,10 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
             qualifiedName)) {
       checkTypePart(part);
     }
+  }
+
+  private static List<String> readLabels(@Nullable Array labels) throws SQLException {
+    return labels == null ? List.of() : List.of((String[]) labels.getArray());
   }
 
   private void checkTypePart(TypePart part) throws SQLException {
@@ -298,6 +310,7 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
             SqlTraits.NONE
                 .withType(type)
                 .withComparedType(comparedType.equals(type) ? "" : comparedType)
+                .withLabels(sql.labels())
                 .withCheck());
   }
 

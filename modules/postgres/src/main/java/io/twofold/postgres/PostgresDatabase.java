@@ -4,6 +4,7 @@ import io.twofold.model.AttachmentPlan;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.SqlTraits;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
@@ -329,7 +330,7 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   @Override
-  public Map<String, String> readComparedTypes(String foundingId, String name)
+  public Map<String, SqlTraits> readComparedTypes(String foundingId, String name)
       throws DatabaseException {
     return runOnPooledSession(
         session -> {

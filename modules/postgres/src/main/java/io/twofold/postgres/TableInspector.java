@@ -207,12 +207,12 @@ final class TableInspector {
   }
 
   /** Implements {@link io.twofold.rowstore.external.RowDatabase#readComparedTypes}. */
-  Map<String, String> readComparedTypes() throws SQLException {
+  Map<String, SqlTraits> readComparedTypes() throws SQLException {
     StoredDefinition stored = new StoredDefinition(List.of());
     new ColumnInspector(session, qualifiedName, stored).readColumns(false);
     return stored.columns.values().stream()
         .map(Column::traits)
-        .collect(toMap(SqlTraits::type, SqlTraits::comparedType, (first, _) -> first));
+        .collect(toMap(SqlTraits::type, traits -> traits, (first, _) -> first));
   }
 
   /** Returns whether an attachment under any cluster version yields {@code schema}. */
@@ -226,7 +226,7 @@ final class TableInspector {
     return schema.mapColumns(
         column ->
             (column.traits().isOpaque() ? column.withDefault(Value.NULL) : column)
-                .withTraits(column.traits().withComparedType("")));
+                .withTraits(column.traits().withComparedType("").withLabels(List.of())));
   }
 
   /** Makes each write give the NOT NULL columns that have a computed default. */

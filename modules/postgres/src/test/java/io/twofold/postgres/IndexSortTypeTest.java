@@ -33,14 +33,17 @@ class IndexSortTypeTest extends AttachedCluster {
   private static final int VERSION = Feature.INDEX_SORT_TYPES.getVersion();
   private static final Map<String, Value> OWNER = Map.of("owner", Value.of("x"));
 
+  private static final List<String> STATE_COLUMNS = List.of("owner", "state");
+
   /** With the framing of both values and a total of five characters, it has the limit's size. */
   private static final String LONG_OWNER = "y".repeat(Limits.MAX_INDEXED_BYTES - 11);
 
   private static final String BILLS =
       """
-      CREATE TABLE t (id int PRIMARY KEY, owner text, total numeric(20, 2), rate numeric);
-      INSERT INTO t VALUES (1, 'x', 10, 9.00), (2, 'x', 9, 9), (3, 'x', -1, 9.0), (4, 'x', -20, 10),
-        (5, '%s', -1.25, NULL)
+      CREATE TYPE state AS ENUM ('open', 'paid', 'closed');
+      CREATE TABLE t (id int PRIMARY KEY, owner text, total numeric(20, 2), rate numeric, state state);
+      INSERT INTO t VALUES (1, 'x', 10, 9.00, 'paid'), (2, 'x', 9, 9, 'open'), (3, 'x', -1, 9.0, 'closed'),
+        (4, 'x', -20, 10, NULL), (5, '%s', -1.25, NULL, NULL)
       """
           .formatted(LONG_OWNER);
 
@@ -80,6 +83,38 @@ class IndexSortTypeTest extends AttachedCluster {
   }
 
   @Test
+  void enumHasTheOrderOfItsLabelsAfterEachOfTheirChanges() {
+    attachTables(BILLS);
+    cluster.changeSchema(SchemaChange.AddIndex.ofUnique("t", "by_state", STATE_COLUMNS));
+    assertThat(listIds("t", "by_state", OWNER, false)).containsExactly(4L, 2L, 1L, 3L);
+
+    runSql(
+        url,
+        "ALTER TYPE state ADD VALUE 'sent' BEFORE 'paid'; ALTER TYPE state RENAME VALUE 'open' TO 'new'");
+    cluster.world.runFor(1_000);
+    cluster.waitForChange(new SchemaChange.AttachTable("t"));
+
+    cluster.commit(createState(6, "sent"));
+    assertThat(listIds("t", "by_state", OWNER, false)).containsExactly(4L, 2L, 6L, 1L, 3L);
+    assertThat(
+            listIds(
+                "t", "by_state", Map.of("owner", Value.of("x"), "state", Value.of("new")), false))
+        .containsExactly(2L);
+    assertFails(createState(7, "new"), ErrorCode.ALREADY_EXISTS, "by_state");
+  }
+
+  @Test
+  void restoredEnumKeepsItsOrder(@TempDir Path directory) throws IOException {
+    attachTables(BILLS);
+    restoreBackup(directory);
+
+    cluster.changeSchema(new SchemaChange.AddIndex("t", "by_state", STATE_COLUMNS));
+    cluster.commit(createState(6, "another"));
+
+    assertThat(listIds("t", "by_state", OWNER, false)).containsExactly(4L, 2L, 1L, 3L, 6L);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "transfer6-18: an entry holds the text of a type without a sort key",
       withExceptions = AssertionError.class)
@@ -106,24 +141,29 @@ class IndexSortTypeTest extends AttachedCluster {
     cluster.cluster.waitFor(
         "the upgrade ends", cluster.getService().changeCluster(new ClusterChange.Finalize()));
     Reply commit = cluster.submit(new Request.Commit(handle, 2, List.of(), 5_000));
-    cluster.world.runFor(2_000);
+    cluster.world.runFor(3_000);
 
     assertThat(commit.status()).isIn(Status.RETRY, Status.ABORTED);
     cluster.commit(new Operation.RowDelete("t", createKey(6)));
     assertOrderedByValue();
+    assertThat(listIds("t", "by_state", OWNER, false)).containsExactly(4L, 2L, 1L, 3L);
   }
 
   @Test
   void restoreOrdersTheIndexesOfAnEarlierBackup(@TempDir Path directory) throws IOException {
     attachUnderEarlierVersion();
 
+    restoreBackup(directory);
+
+    assertOrderedByValue();
+  }
+
+  private void restoreBackup(Path directory) throws IOException {
     try (RowCluster source = cluster) {
       cluster = RowCluster.createSimulated(2, 0);
       cluster.restore(source.takeBackup(directory, () -> {}));
     }
     cluster.world.runFor(2_000);
-
-    assertOrderedByValue();
   }
 
   private void attachUnderEarlierVersion() {
@@ -133,6 +173,7 @@ class IndexSortTypeTest extends AttachedCluster {
     cluster.changeSchema(
         SchemaChange.AddIndex.ofUnique("t", "by_owner", List.of("owner", "total")));
     cluster.changeSchema(new SchemaChange.AddIndex("t", "by_rate", List.of("rate")));
+    cluster.changeSchema(new SchemaChange.AddIndex("t", "by_state", STATE_COLUMNS));
   }
 
   private void restartHosts(int version) {
@@ -171,6 +212,11 @@ class IndexSortTypeTest extends AttachedCluster {
   private static Operation createBill(int id, String owner, String total) {
     return new Operation.RowPut(
         "t", createKey(id), Map.of("owner", Value.of(owner), "total", Value.of(total)));
+  }
+
+  private static Operation createState(int id, String state) {
+    return new Operation.RowPut(
+        "t", createKey(id), Map.of("owner", Value.of("x"), "state", Value.of(state)));
   }
 
   private static Map<String, Value> toRate(String text) {

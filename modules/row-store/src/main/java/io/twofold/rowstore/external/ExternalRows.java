@@ -8,6 +8,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
+import io.twofold.model.SqlTraits;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ClusterContext;
@@ -266,7 +267,7 @@ public final class ExternalRows implements ExternalStore {
   }
 
   /** See {@link RowDatabase#readComparedTypes}. Only a cluster with one server attaches tables. */
-  public CompletableFuture<Map<String, String>> readComparedTypes(String name) {
+  public CompletableFuture<Map<String, SqlTraits>> readComparedTypes(String name) {
     RowDatabase database = servers.getFirst().database();
     return submit(database, () -> database.readComparedTypes(foundingId.get(), name));
   }

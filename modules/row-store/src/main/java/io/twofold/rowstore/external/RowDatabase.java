@@ -3,6 +3,7 @@ package io.twofold.rowstore.external;
 import io.twofold.model.AttachmentPlan;
 import io.twofold.model.Catalog;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.SqlTraits;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.replication.ReplicatedStore.Entry;
@@ -282,10 +283,10 @@ public interface RowDatabase extends AutoCloseable {
   }
 
   /**
-   * Returns, by the name of each user's type in a table's columns, the {@link
-   * io.twofold.model.SqlTraits#comparedType} that an attachment would record now.
+   * Returns, by the name of each user's type in a table's columns, the {@link SqlTraits} that an
+   * attachment would record now.
    */
-  default Map<String, String> readComparedTypes(String foundingId, String name)
+  default Map<String, SqlTraits> readComparedTypes(String foundingId, String name)
       throws DatabaseException {
     return Map.of();
   }

@@ -3,6 +3,9 @@ package io.twofold.transaction.textheld;
 import static java.util.stream.Collectors.joining;
 
 import io.twofold.model.IndexSortTypes;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +25,7 @@ public record SortKey(String order, String text) {
   private static final String INFINITY = "4";
   private static final String NAN = "5";
 
-  /** Follows the order of every value. Only other programs can store text that is no value. */
+  /** The order of text that is no value of its type, which follows all values. */
   private static final String MALFORMED = "9";
 
   /** Above the digits and the point, so that -1.5 precedes -1. */
@@ -44,8 +47,17 @@ public record SortKey(String order, String text) {
       case IndexSortTypes.NUMERIC -> SortKey::encodeNumber;
       case IndexSortTypes.INTERVAL -> SortKey::encodeInterval;
       case IndexSortTypes.INET -> SortKey::encodeAddress;
-      default -> throw new IllegalArgumentException("unknown sort type " + sortType);
+      default -> createLabelEncoder(IndexSortTypes.listLabels(sortType));
     };
+  }
+
+  /** A copy of an attached column admits any text, which then follows all labels. */
+  private static Function<String, SortKey> createLabelEncoder(List<String> labels) {
+    Map<String, String> ordersByLabel = new HashMap<>();
+    for (int position = 0; position < labels.size(); position++) {
+      ordersByLabel.put(labels.get(position), formatNumberOrder(Integer.toString(position)));
+    }
+    return text -> new SortKey(ordersByLabel.getOrDefault(text, MALFORMED), text);
   }
 
   private static SortKey encodeNumber(String text) {

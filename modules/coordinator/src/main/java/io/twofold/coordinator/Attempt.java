@@ -543,7 +543,7 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
 
   private long packOtherVoters(int index) {
     if (getMode(index) != Mode.PREPARE
-        || !Feature.VOTER_POSITIONS.isEnabledAt(coordinator.loop.getClusterVersion())) {
+        || !Feature.SHARD_COMPARISONS.isEnabledAt(coordinator.loop.getClusterVersion())) {
       return OtherVoters.UNKNOWN;
     }
     long voters = OtherVoters.NONE;

@@ -46,6 +46,8 @@ public enum Feature {
   DISCARDED_LOG_POSITIONS(7),
   /** A commit tells each participant the log positions of the other voters. */
   VOTER_POSITIONS(7),
+  /** A prepare names the other voters, and a reply the shards that its sender has not heard. */
+  SHARD_COMPARISONS(7),
 
   /** An import adds its indexes and constraints before it publishes its data. */
   IMPORT_INDEXES(7),

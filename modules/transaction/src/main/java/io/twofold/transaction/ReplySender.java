@@ -138,7 +138,7 @@ final class ReplySender<A extends Branch> {
   private List<ShardId> listUncomparedShards() {
     ReplicatedStore host = stamp.getHost();
     if (host.isComparedWithAllShards()
-        || !Feature.VOTER_POSITIONS.isEnabledAt(loop.getClusterVersion())) {
+        || !Feature.SHARD_COMPARISONS.isEnabledAt(loop.getClusterVersion())) {
       return List.of();
     }
     return Stream.of(Role.ROW, Role.DOCUMENT)

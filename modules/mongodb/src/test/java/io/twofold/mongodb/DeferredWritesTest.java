@@ -1637,6 +1637,28 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @Test
+  void stateFromDuringADetachmentIsLeftAsItIsUntilTheLatestReturns() {
+    catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
+    startRetaining();
+    catalog = catalog.apply(new SchemaChange.DetachCollection("other"));
+    world.runFor(2_000);
+    Runnable restoreOlder = copyDatabase();
+    write(DocumentKeys.encode(2, "k"), replace("{}"));
+    awaitFlush();
+    catalog = catalog.withDetached(2, List.of());
+    world.runFor(2_000);
+    Runnable restoreLatest = copyDatabase();
+
+    restoreOlder.run();
+    List<Long> olderFences = readFences();
+    awaitProblem("has lost acknowledged writes");
+    assertThat(readFences()).isEqualTo(olderFences);
+
+    restoreLatest.run();
+    world.runUntil("the shard resumes", 5_000, () -> store.findOutage(KEY) == null);
+  }
+
+  @Test
   void stateFromBeforeAnAcceptanceNeedsAnotherAcceptance() {
     startRetaining();
     Runnable restoreOlder = copyDatabase();

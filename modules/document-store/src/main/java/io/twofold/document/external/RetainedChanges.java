@@ -337,7 +337,10 @@ final class RetainedChanges {
         });
   }
 
-  /** Versions only grow, so each detachment and each split changes one of these numbers. */
+  /**
+   * Versions only grow, so each split and each start or end of a detachment changes one of these
+   * numbers.
+   */
   private long getCatalogSignature() {
     Catalog catalog = collections.getCatalog();
     if (catalog.version() != signedCatalogVersion) {
@@ -347,7 +350,7 @@ final class RetainedChanges {
           LongStream.of(
                   catalog.detachments().stream()
                       .filter(each -> !each.isTable())
-                      .mapToLong(Catalog.Detachment::startVersion)
+                      .mapToLong(each -> 2 * each.startVersion() + (each.isFinished() ? 1 : 0))
                       .sum(),
                   shardMap == null ? 0 : shardMap.getRangeVersion(log.shard()))
               .reduce(0, (hash, number) -> hash * 0x9E3779B97F4A7C15L + number);

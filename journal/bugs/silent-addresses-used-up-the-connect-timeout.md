@@ -6,7 +6,9 @@
 
 **Cause.** A unary call asked one address at a time, for 2 s and then twice as long for each further one.
 
-**Fix.** A try that has no connection after 500 ms, or a quarter of the timeout, connects to all other addresses, and is repeated on the first that finishes its handshake. Those connections carry no call, so nothing is sent twice at once.
+**Fix.** A try that has no connection after 1.5 s, or a quarter of the timeout, connects to all addresses that its call has not tried, and is repeated on the first that finishes its handshake. Those connections carry no call, so nothing is sent twice at once.
+
+**What failed.** The first fix waited 500 ms and probed every address. A near node that was cut off then displaced each try to a distant majority (`tools9-2`, found by a tester of the fixes). Only that script shows it, since it needs delayed handshakes.
 
 **Test.** `ClientFailoverTest.connectsAlthoughTheFirstAddressesAreSilent`.
 

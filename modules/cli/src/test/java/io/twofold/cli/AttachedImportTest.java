@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.StdErr;
 import org.junitpioneer.jupiter.StdIo;
 
@@ -92,6 +93,23 @@ class AttachedImportTest {
     assertThat(listValues("author"))
         .containsExactlyInAnyOrder(Value.of("source"), Value.of("trigger"));
     assertThat(listValues("next")).containsExactlyInAnyOrder(Value.of(2), Value.of(3));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "stores9-3: an import builds its indexes before the columns have their types",
+      withExceptions = AssertionError.class)
+  void indexWhoseRowFitsOnlyWithItsSortKeyIsImported() throws SQLException {
+    attachTable(
+        "CREATE TABLE t (id int8 PRIMARY KEY, url text, price numeric(38, 18)); INSERT INTO t VALUES (1, repeat('a', 1005), 5)");
+    cluster
+        .getService()
+        .changeSchema(new SchemaChange.AddIndex("t", "by_url", List.of("url", "price")))
+        .join();
+    Path export = ImportFixtures.exportCluster(cluster, directory);
+    dropTable();
+
+    ImportFixtures.runImport(cluster, export).assertSuccess();
   }
 
   @Test

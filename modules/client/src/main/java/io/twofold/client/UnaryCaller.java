@@ -40,8 +40,8 @@ final class UnaryCaller {
   /** Half of a backup's lease, so that a renewal fails over before the lease ends. */
   private static final Duration TRANSFER_FIRST_TRY_TIMEOUT = Duration.ofSeconds(30);
 
-  /** A try whose connection is not ready after this long connects to all other nodes too. */
-  private static final Duration MAX_PROBE_DELAY = Duration.ofMillis(500);
+  /** A try whose connection is not ready after this long connects to all untried nodes too. */
+  private static final Duration MAX_PROBE_DELAY = Duration.ofMillis(1_500);
 
   private static final int TRANSFER_TRY_COUNT = 5;
   private static final int SILENT_TRY_COUNT = 3;
@@ -161,10 +161,10 @@ final class UnaryCaller {
     return advertisedAddresses.get(Math.floorMod(advertisedIndex, advertisedAddresses.size()));
   }
 
-  private synchronized List<String> listOtherAddresses(Target target) {
+  private synchronized List<String> listOtherAddresses(Set<String> triedAddresses) {
     return Stream.concat(advertisedAddresses.stream(), options.addresses().stream())
         .distinct()
-        .filter(not(target.address::equals))
+        .filter(not(triedAddresses::contains))
         .toList();
   }
 
@@ -174,7 +174,10 @@ final class UnaryCaller {
    * after the try.
    */
   private void scheduleConnectionProbe(
-      Target target, ClientCall<?, ?> call, CompletableFuture<String> readyAddress) {
+      Target target,
+      ClientCall<?, ?> call,
+      Set<String> triedAddresses,
+      CompletableFuture<String> readyAddress) {
     readyAddress.thenAccept(
         address -> {
           if (!target.isReady()) {
@@ -186,7 +189,7 @@ final class UnaryCaller {
         () -> {
           if (!readyAddress.isDone() && !target.isReady()) {
             new ConnectionProbe(loop, options)
-                .findReadyAddress(listOtherAddresses(target), readyAddress);
+                .findReadyAddress(listOtherAddresses(triedAddresses), readyAddress);
           }
         },
         Math.min(MAX_PROBE_DELAY.toNanos(), options.timeout().toNanos() / 4),
@@ -233,6 +236,9 @@ final class UnaryCaller {
     /** The sends that are in flight, or that failed without a refusal. */
     private final AtomicInteger inDoubtCount = new AtomicInteger();
 
+    /** A near node that has refused this call must not displace the tries to distant ones. */
+    private final Set<String> triedAddresses = ConcurrentHashMap.newKeySet();
+
     private long tryTimeoutNanos;
     private int failureCount;
 
@@ -263,6 +269,7 @@ final class UnaryCaller {
       CallOptions callOptions =
           CallOptions.DEFAULT.withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS);
       inDoubtCount.incrementAndGet();
+      triedAddresses.add(target.address);
       ClientCall<Q, R> grpcCall =
           target.channel.newCall(method, silenceDetector.addTracer(callOptions, target.address));
       Future<?> watch =
@@ -293,7 +300,7 @@ final class UnaryCaller {
             }
           });
       if (!isSentOnce(method) && !target.isReady()) {
-        scheduleConnectionProbe(target, grpcCall, probe);
+        scheduleConnectionProbe(target, grpcCall, triedAddresses, probe);
       }
     }
 

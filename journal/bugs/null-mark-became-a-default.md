@@ -1,6 +1,6 @@
 # A CSV file's null mark became an empty string or a default
 
-**Name:** `operator9-2`. **Found by** a tester of the operator's tools.
+**Names:** `operator9-2` and `tools9-3`. **Found by** a tester of the operator's tools, and one of the fix.
 
 **Symptom.** With `--null NA`, the line `NA,Namibia,15` was imported under the key `""`, and `NA` in a `NOT NULL` column with a default became that default.
 
@@ -8,6 +8,8 @@
 
 **Fix.** The mark is null, so a `NOT NULL` column refuses it with its line, as in `postgres-text`.
 
-**Test.** `DatabaseExportImportTest.nullMarkInANotNullColumnIsRefused`.
+**What failed.** The first fix left the test for an empty row inverted: a line of marks was skipped, and a blank line became a row with the key `""`.
 
-**Cost.** A file that relied on it needs an empty field there.
+**Tests.** `DatabaseExportImportTest.nullMarkInANotNullColumnIsRefused` and `emptyRowIsSkippedBesideANullMark`.
+
+**Cost.** A file that relied on it needs an empty field there. With a mark the parser does not tell `""` from an empty field, so a row of only those, with an empty key, counts as an empty row.

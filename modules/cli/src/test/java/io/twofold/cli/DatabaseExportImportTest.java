@@ -183,9 +183,29 @@ class DatabaseExportImportTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"code/FR//", "code,country/FR,France/,"})
+  void emptyRowIsSkippedBesideANullMark(String lines) throws IOException {
+    name += "_countries";
+    List<Column> columns =
+        List.of(
+            Column.of("code", ColumnType.STRING),
+            Column.of("country", ColumnType.STRING).withNullable());
+    cluster.client.createTable(new TableSchema(name, List.of("code"), List.of(), columns));
+
+    runImport("--table", writeLines("a.csv", lines), "--null=NA").assertSuccess();
+
+    assertThat(scanTable()).hasSize(1);
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      value = {"NA,Namibia,15 | code", "FR,NA,20 | country", "FR,France,NA | tax"})
+      value = {
+        "NA,Namibia,15 | code",
+        "FR,NA,20 | country",
+        "FR,France,NA | tax",
+        "NA,NA,NA | code"
+      })
   void nullMarkInANotNullColumnIsRefused(String line, String column) throws IOException {
     name += "_countries";
     List<Column> columns =

@@ -97,9 +97,19 @@ final class CsvRowParser implements RecordParser {
   }
 
   /** Spaces alone are data only in a row that has all the header's fields. */
-  private static boolean isEmptyRow(CSVRecord row, @Nullable List<Column> header) {
+  private boolean isEmptyRow(CSVRecord row, @Nullable List<Column> header) {
     boolean hasAllFields = header != null && row.size() == header.size();
-    return row.stream().allMatch(text -> text == null || (!hasAllFields && text.isBlank()));
+    return row.stream()
+        .allMatch(
+            text ->
+                text == null
+                    ? !hasNullMark()
+                    : (hasAllFields ? hasNullMark() && text.isEmpty() : text.isBlank()));
+  }
+
+  /** With a mark, the parser gives null for it, and the empty string for an empty field. */
+  private boolean hasNullMark() {
+    return !format.getNullString().isEmpty();
   }
 
   private List<Column> parseHeader(CSVRecord row) {
@@ -142,7 +152,7 @@ final class CsvRowParser implements RecordParser {
   }
 
   private @Nullable Value parseField(Column column, @Nullable String field) {
-    if (field == null && !format.getNullString().isEmpty()) {
+    if (field == null && hasNullMark()) {
       // Only an empty field stands for a default.
       return Value.NULL;
     }

@@ -27,3 +27,10 @@ Unproved suspicions about 0.6.0 and its fixes, and what became of each.
 | Sessions inherit `array_nulls = off` | [Fixed](../bugs/null-element-became-text.md) |
 | An attachment does not await a cascading standby | [Fixed](../bugs/attachment-ignored-a-cascading-standby.md) for the hosts of the URL. Open for others. |
 | A dry run misses an error that is caught at planning | [Fixed](../bugs/error-caught-at-planning-was-not-observed.md) |
+| The literal default of an `interval(0)` counts as computed | [Fixed](../bugs/default-with-a-type-modifier-was-not-recorded.md) |
+| A comment with "exception when" counts as a handler | [Fixed](../bugs/comment-counted-as-a-handler.md) |
+| A `text` column with a nondeterministic collation is compared by its bytes | Not examined |
+| A foreign key that PostgreSQL lists as validated has orphans from a load without triggers | Not examined |
+| A trigger skips a write because `to_regclass` finds no table in a dry run's search path | Not examined |
+| An insert that omits an identity column is ABORTED beside a trigger, and INVALID for a `serial` | Not examined |
+| Dry runs with a trigger are slow among 25,000 relations | Not examined |

@@ -85,7 +85,9 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
   private static final Pattern OPAQUE_CONSTANT =
       Pattern.compile(
           "(?:%1$s|ARRAY\\[(?:%1$s%2$s(?:, )?){0,100}])%2$s"
-              .formatted("(?:[\\d.]++|(?:'[^']*')++)", "(?:::[\\w .\"]++(?:\\[])?)?"));
+              .formatted(
+                  "(?:[\\d.]++|(?:'[^']*')++)",
+                  "(?:::[\\w .\"]++(?:\\(\\d++(?:,\\d++)?\\)[a-z ]*+)?(?:\\[])?)?"));
 
   private static final Pattern SCHEMA_PREFIX = Pattern.compile("^(?:[^\".]+|(?:\"[^\"]*\")+)\\.");
   private static final Pattern DECIMAL_TYPE = Pattern.compile("numeric\\((\\d+),(\\d+)\\)");

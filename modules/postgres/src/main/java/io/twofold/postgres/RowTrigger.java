@@ -59,7 +59,8 @@ record RowTrigger(
         """
         SELECT quote_ident(tgname), (pg_identify_object('pg_class'::regclass, tgrelid, 0)).identity, tgtype, tgenabled,
           pg_get_triggerdef(oid),
-          (SELECT prosrc ~* 'tg_table_|tg_relname|tg_relid|pg_typeof\\s*\\(\\s*(new|old)\\s*\\)|exception\\s+when' FROM pg_proc WHERE oid = tgfoid) OR %s,
+          (SELECT prosrc ~* 'tg_table_|tg_relname|tg_relid|pg_typeof\\s*\\(\\s*(new|old)\\s*\\)'
+            OR regexp_replace(prosrc, '--[^\\n]*', ';', 'g') ~* 'exception\\s+when' FROM pg_proc WHERE oid = tgfoid) OR %s,
           (SELECT min(p.oid::regprocedure::text) FROM pg_proc own, regexp_replace(lower(own.prosrc), '--[^\\n]*|/\\*(?:[^*]|\\*+[^*/])*\\*+/', ' ', 'g') code, pg_class c JOIN pg_depend ON refobjid = reltype AND refclassid = 'pg_type'::regclass
             JOIN pg_proc p ON p.oid = objid AND classid = 'pg_proc'::regclass
             WHERE own.oid = tgfoid AND c.oid = tgrelid AND reltype = ANY (p.proargtypes) AND lower(p.proname) IN (

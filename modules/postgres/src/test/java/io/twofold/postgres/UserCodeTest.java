@@ -3,8 +3,10 @@ package io.twofold.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.Value;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -235,6 +237,32 @@ class UserCodeTest extends AttachedCluster {
     assertThat(readRow("t", 1))
         .containsEntry("total", Value.of(-1))
         .containsEntry("action", Value.of(text));
+  }
+
+  @Test
+  void literalDefaultOfATypeWithAModifierIsRecorded() {
+    startCluster(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, term interval(0) DEFAULT '1.2 s', span interval day to second(1) DEFAULT '1 day',
+          due time(0) DEFAULT '10:00'::time(0))
+        """);
+
+    assertThat(
+            cluster
+                .changeSchema(new SchemaChange.AttachTable("t"))
+                .getTable("t")
+                .schema()
+                .columns())
+        .extracting(Column::defaultValue)
+        .endsWith(Value.of("00:00:01"), Value.of("1 day"), Value.of("10:00:00"));
+  }
+
+  @Test
+  void commentIsNoHandler() {
+    attachTables(TABLE + formatTrigger("-- Raise no exception when it is absent.\nNEW.total = 1"));
+    cluster.commit(createPut("t", 1));
+
+    assertThat(readRow("t", 1)).containsEntry("total", Value.of(1));
   }
 
   @Test

@@ -50,6 +50,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The source creates {@code stock} before {@code accounts}, so an import swaps their ids. */
 @Timeout(120)
@@ -128,6 +129,47 @@ class ImportedOutcomeTest {
 
       assertThat(resend.status()).isEqualTo(Status.COMMITTED);
       assertThat(resend.duplicate()).isTrue();
+    }
+  }
+
+  @Test
+  void nameThatTheSourceRenamedAndThisClusterReusedIsAConflict() throws IOException {
+    assertThat(resendAfterRenames(false)).isEqualTo(Status.ID_CONFLICT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "tools9-1: the export's last definition is compared whatever names were reused since",
+      withExceptions = AssertionError.class)
+  void nameThatBothClustersRenamedAndThisOneReusedIsAConflict() throws IOException {
+    assertThat(resendAfterRenames(true)).isEqualTo(Status.ID_CONFLICT);
+  }
+
+  /** Returns the status of a put of a new column {@code amount}, under the id of another put. */
+  private Status resendAfterRenames(boolean isRenamedTwice) throws IOException {
+    Path changedExport;
+    try (EmbeddedCluster source = startCluster(directory.resolve("source"))) {
+      createTable(source, "stock", isRenamedTwice ? "other" : "amount");
+      if (!isRenamedTwice) {
+        changeSchema(source, new SchemaChange.RenameColumn("stock", "amount", "other"));
+      }
+      source.commit("put", new Operation.RowPut("stock", KEY, Map.of("other", Value.of(1))));
+      if (isRenamedTwice) {
+        changeSchema(source, new SchemaChange.RenameColumn("stock", "other", "amount"));
+      }
+      changedExport = exportCluster(source, directory);
+    }
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("target"))) {
+      run("import", "--connect", cluster.getGrpcAddress(), changedExport).assertSuccess();
+      if (isRenamedTwice) {
+        changeSchema(cluster, new SchemaChange.RenameColumn("stock", "amount", "former"));
+      }
+      changeSchema(
+          cluster, new SchemaChange.AddColumn("stock", Column.of("amount", INT64).withNullable()));
+      return cluster
+          .submit("put", new Operation.RowPut("stock", KEY, Map.of("amount", Value.of(1))))
+          .join()
+          .status();
     }
   }
 

@@ -10,6 +10,7 @@ import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.outcome.Outcome;
 import io.twofold.coordinator.outcome.OutcomeImport;
 import io.twofold.model.Catalog;
+import io.twofold.model.Column;
 import io.twofold.model.Operation;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
@@ -18,6 +19,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +86,7 @@ record ImportedOutcomeMatcher(RequestBinder binder) {
     for (Catalog source : sources) {
       match =
           FormerSchemaComparer.listFormerCatalogs(call, source).stream()
+              .takeWhile(former -> !hasReusedName(former, source, call.catalog))
               .map(former -> compareRequest(call.openRequest(), former, call, outcome))
               .filter(Objects::nonNull)
               .findFirst()
@@ -94,6 +98,28 @@ record ImportedOutcomeMatcher(RequestBinder binder) {
     return match == null || List.of().equals(match.reply.results())
         ? match
         : new Match(match.source, match.reply.withoutResults());
+  }
+
+  /**
+   * Returns whether {@code former} has a column name that {@code source} no longer has, but that is
+   * or was in use in {@code importing}. A request with that name may mean the later column.
+   */
+  private static boolean hasReusedName(Catalog former, Catalog source, Catalog importing) {
+    for (Catalog.Table table : former.tables().values()) {
+      for (Column column : table.schema().columns()) {
+        Predicate<Catalog> hasName =
+            catalog ->
+                Stream.ofNullable(catalog.tables().get(table.schema().name()))
+                    .anyMatch(other -> other.schema().findColumn(column.name()).isPresent());
+        if (source.tables().containsKey(table.schema().name())
+            && !hasName.test(source)
+            && (hasName.test(importing)
+                || importing.formerDefinitions().stream().anyMatch(hasName))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private @Nullable Match compareUnder(Catalog source, ClientCall call, Outcome outcome) {

@@ -125,8 +125,8 @@ public final class ScannedRanges {
 
   /**
    * Returns the lock key of the latest common range that encloses {@code range}, and that the
-   * writers which go first hold. Otherwise it adds one: {@code range}, past the limit the table's,
-   * and the table's bounds under a new key if the writers lack that.
+   * writers which go first hold. Otherwise {@code range} becomes one. Past their limit it takes an
+   * enclosing one or the table, under a new key if those writers lack it.
    */
   private byte[] joinCommonRange(
       Branch scanner, byte[] prefix, Range range, List<Entry> overlapping, Range coarseRange) {
@@ -141,10 +141,14 @@ public final class ScannedRanges {
             queuedWriters.stream()
                 .allMatch(writer -> lockTable.findHold(writer, common.lockKey) != null);
     int commonCount = 0;
+    Range enclosing = coarseRange;
     for (Entry entry : overlapping.reversed()) {
       if (entry.scanner == null && !Arrays.equals(entry.range.lockKey, coarseRange.lockKey)) {
-        if (entry.range.encloses(range) && isHeldByWriters.test(entry.range)) {
-          return entry.range.lockKey;
+        if (entry.range.encloses(range)) {
+          if (isHeldByWriters.test(entry.range)) {
+            return entry.range.lockKey;
+          }
+          enclosing = entry.range;
         }
         commonCount++;
       }
@@ -153,13 +157,13 @@ public final class ScannedRanges {
         Feature.COMMON_RANGES.isEnabledAt(loop.getClusterVersion())
             ? loop.getLimit(MAX_COMMON_RANGE_COUNT)
             : 0;
-    Range common = coarseRange;
+    Range common = enclosing;
     if (commonCount < maxCount) {
       common = range;
     } else if (commonCount < 2 * maxCount
-        && lockTable.isLocked(coarseRange.lockKey)
-        && !isHeldByWriters.test(coarseRange)) {
-      common = createRange(scanner, prefix, coarseRange.fromKey, coarseRange.toKey);
+        && lockTable.isLocked(enclosing.lockKey)
+        && !isHeldByWriters.test(enclosing)) {
+      common = createRange(scanner, prefix, enclosing.fromKey, enclosing.toKey);
     }
     if (!lockTable.isLocked(common.lockKey)) {
       addCoarse(common);

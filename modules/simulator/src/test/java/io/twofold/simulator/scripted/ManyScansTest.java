@@ -102,6 +102,28 @@ final class ManyScansTest extends ScriptedCluster {
     assertThat(scan).isCompletedWithValueMatching(reply -> reply.status() == Status.ACTIVE);
   }
 
+  @Test
+  void scansOfOneRangeWithWaitingWritersLockNoOtherKey() {
+    startCluster(StoreKind.ROWS);
+    Map<InternalLimit, Integer> limits =
+        Map.of(ScannedRanges.MAX_RANGE_COUNT, 0, ScannedRanges.MAX_COMMON_RANGE_COUNT, 1);
+    world.setLimits(limit -> limits.getOrDefault(limit, limit.defaultValue()));
+    String firstScanner = beginWith(createId(), createScanOfHighKeys());
+    for (int index = 0; index < 20; index++) {
+      var _ = submit(createId(), new Tally(first.shard(), 1_000_000 + index).insert());
+      world.runFor(5);
+      String scanner = call(new Request.Begin(createId(), LONG_TIMEOUT_MS, null)).handle();
+      var _ = submit(createStep(scanner, 1, createScanOfHighKeys()));
+      world.runFor(5);
+    }
+    call(new Request.Rollback(firstScanner));
+    world.runFor(200);
+
+    Reply reply = call(createOneShot(ID, SHORT_TIMEOUT_MS, first.increment(), second.increment()));
+
+    assertThat(reply.status()).isEqualTo(Status.COMMITTED);
+  }
+
   private Status writeBesideOpenScans(int scanCount) {
     startCluster(StoreKind.ROWS);
     for (int index = 0; index < scanCount; index++) {

@@ -6,7 +6,7 @@
 
 **Cause.** The parser reports the mark as it does an empty field, which does stand for a default.
 
-**Fix.** The mark is null, so a `NOT NULL` column refuses it with its line, as in `postgres-text`.
+**Fix.** The mark is null, so a `NOT NULL` column refuses it with its line, as in `postgres-text`. A column that PostgreSQL computes is still left to it (`AttachedImportTest.nullMarkLeavesAComputedColumnToPostgresql`).
 
 **What failed.** The first fix left the test for an empty row inverted: a line of marks was skipped, and a blank line became a row with the key `""`.
 

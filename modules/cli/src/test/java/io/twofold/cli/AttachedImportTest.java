@@ -303,6 +303,16 @@ class AttachedImportTest {
   }
 
   @Test
+  void nullMarkLeavesAComputedColumnToPostgresql() throws IOException, SQLException {
+    attachTable("CREATE TABLE t (id int8 PRIMARY KEY, time timestamptz NOT NULL DEFAULT now())");
+    Path file = Files.writeString(directory.resolve("rows.csv"), "id,time\n1,NULL\n");
+
+    ImportFixtures.runImport(cluster, "--table", "t", "--null=NULL", file).assertSuccess();
+
+    assertThat(listValues("time")).singleElement().isInstanceOf(Value.Timestamp.class);
+  }
+
+  @Test
   void fileWithOneInvalidValueWritesNothingAndItsCorrectionIsImportedOnce()
       throws IOException, SQLException {
     attachTable("CREATE TABLE t (id int8 PRIMARY KEY, tags jsonb)");

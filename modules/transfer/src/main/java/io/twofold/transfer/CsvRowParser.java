@@ -152,8 +152,8 @@ final class CsvRowParser implements RecordParser {
   }
 
   private @Nullable Value parseField(Column column, @Nullable String field) {
-    if (field == null && hasNullMark()) {
-      // Only an empty field stands for a default.
+    if (field == null && hasNullMark() && !column.traits().isComputed()) {
+      // Only an empty field stands for a constant default. A trigger may replace a null.
       return Value.NULL;
     }
     hasEmptyFieldForNull |= field == null && column.nullable();

@@ -13,4 +13,6 @@ The operator puts back the documents or the newer state, or accepts the contents
 
 **Cost.** The stored format of cluster version 7 changed. If the newer state returns after such a replay, the collection needs an acceptance too.
 
+**Regressions.** [An older TTL index deleted replayed commits](older-state-brought-back-a-ttl-index.md), and [a replay at its limit never ended](replay-at-its-deferral-limit-never-ended.md).
+
 **Left.** A state from before a detachment, a split or a `cluster recover` still stops the shard: its changes belong to a collection that the owner has written since, or are in another shard's log, or in none.

@@ -77,9 +77,7 @@ final class AttachmentCheck {
    * @param mayAlter whether unique indexes may be suspended
    */
   CollectionAttachment requireAttachable(@Nullable KeyType expectedKeyType, boolean mayAlter) {
-    violations.addAll(MongoCollections.listOptionViolations(name, description));
-    List<IndexDefinition> indexes = IndexDefinition.listAll(collections.connection(), name);
-    indexes.forEach(index -> checkIndex(index, mayAlter));
+    List<IndexDefinition> indexes = checkDefinition(mayAlter);
     KeyType keyType = checkIds(expectedKeyType);
     // A detachment keeps the fields with which a body or a reserved name is stored.
     String reservedNames =
@@ -97,6 +95,27 @@ final class AttachmentCheck {
         keyType,
         convertIndexes(uniqueIndexes),
         indexes.stream().anyMatch(IndexDefinition::needsDryRuns));
+  }
+
+  /** Is {@link #requireAttachable} for the options and indexes alone, and reads no document. */
+  void requireSupportedDefinition() {
+    checkDefinition(true);
+    MongoCollections.requireNoViolation(name, violations);
+  }
+
+  void requireNoTtlIndex() {
+    IndexDefinition.listAll(collections.connection(), name).stream()
+        .filter(IndexDefinition::isTtl)
+        .forEach(index -> checkIndex(index, true));
+    MongoCollections.requireNoViolation(name, violations);
+  }
+
+  /** Returns the indexes. */
+  private List<IndexDefinition> checkDefinition(boolean mayAlter) {
+    violations.addAll(MongoCollections.listOptionViolations(name, description));
+    List<IndexDefinition> indexes = IndexDefinition.listAll(collections.connection(), name);
+    indexes.forEach(index -> checkIndex(index, mayAlter));
+    return indexes;
   }
 
   private void checkIndex(IndexDefinition index, boolean mayAlter) {

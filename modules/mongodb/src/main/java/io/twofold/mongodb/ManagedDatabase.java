@@ -292,6 +292,22 @@ final class ManagedDatabase {
     return attachment;
   }
 
+  /** Repeats the checks of each attachment and creation that an older state lacks. */
+  void checkOlderCollections(Catalog catalog, Set<Integer> disturbedIds) {
+    attachmentCheckLock.lock();
+    try {
+      OlderStateCheck check =
+          new OlderStateCheck(
+              new MongoCollections(connection, connection.getDatabaseForScans()),
+              readRegistration(catalog));
+      for (Catalog.DocumentCollection collection : catalog.collections().values()) {
+        check.requireManageable(collection, disturbedIds.contains(collection.id()));
+      }
+    } finally {
+      attachmentCheckLock.unlock();
+    }
+  }
+
   /**
    * Precedes the replay of an older state, whose markers may be older than a collection that was
    * created empty under the same name.

@@ -171,6 +171,15 @@ record MongoShard(
   }
 
   @Override
+  public CompletableFuture<?> checkOlderCollections(Catalog catalog, Set<Integer> disturbedIds) {
+    return call(
+        () -> {
+          database.checkOlderCollections(catalog, disturbedIds);
+          return disturbedIds;
+        });
+  }
+
+  @Override
   public CompletableFuture<?> stopCollections(Catalog catalog, Set<Integer> collectionIds) {
     return call(
         () -> {

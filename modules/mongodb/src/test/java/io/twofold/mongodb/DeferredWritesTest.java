@@ -1636,6 +1636,107 @@ final class DeferredWritesTest extends MongoStoreContract {
     assertThat(get(attachedKey, "/a").value()).isEqualTo(toBytes("[1,2]"));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "attachment, TTL index",
+    "attachment, option validator",
+    "attachment, outside key_type",
+    "creation, TTL index",
+    "creation, option validator",
+    "acceptance, TTL index"
+  })
+  void replayWaitsUntilAnOlderCollectionCanBeManaged(String event, String violation) {
+    ByteKey otherKey = DocumentKeys.encode(2, "k");
+    Catalog next = catalog.apply(new SchemaChange.CreateCollection("other"));
+    List<String> additionAndRemoval =
+        switch (violation) {
+          case "TTL index" ->
+              List.of(
+                  "{createIndexes: 'other', indexes: [{name: 'i', key: {at: 1}, expireAfterSeconds: 1}]}",
+                  "{dropIndexes: 'other', index: 'i'}");
+          case "option validator" ->
+              List.of("{collMod: 'other', validator: {a: 1}}", "{collMod: 'other', validator: {}}");
+          default ->
+              List.of(
+                  "{insert: 'other', documents: [{_id: 7}]}",
+                  "{delete: 'other', deletes: [{q: {_id: 7}, limit: 1}]}");
+        };
+    Runnable acceptOther =
+        () -> {
+          world.runUntil(
+              "the collection stops",
+              5_000,
+              () -> String.valueOf(store.findOutage(otherKey)).contains("accepted: true"));
+          runCommand(
+              "{update: 'twofold.metadata', updates: [{q: {_id: 'changed/other'}, u: {$set: {accepted: true}}}]}");
+          world.runUntil(
+              "the collection resumes", 10_000, () -> store.findOutage(otherKey) == null);
+        };
+    runCommand("{create: 'other'}");
+    catalog = event.equals("acceptance") ? next : catalog;
+    startRetaining();
+    Runnable restoreOlder = copyDatabase();
+    if (event.equals("attachment")) {
+      mongo.attachCollection("other", null, false).join();
+    } else if (event.equals("acceptance")) {
+      runCommand("{insert: 'other', documents: [{_id: 'x'}], bypassDocumentValidation: true}");
+      acceptOther.run();
+    }
+    catalog = next;
+    write(otherKey, append("/a", "1"));
+    write(KEY, append("/a", "2"));
+    awaitFlush();
+
+    restoreOlder.run();
+    runCommand("{collMod: 'other', validator: {}}");
+    runCommand(additionAndRemoval.getFirst());
+    List<Long> olderFences = readFences();
+    restartNode();
+    awaitProblem(violation);
+    assertThat(readFences()).isEqualTo(olderFences);
+
+    runCommand(additionAndRemoval.getLast());
+    assertThat(read("/a")).isEqualTo("[1,2]");
+    if (!event.equals("creation")) {
+      acceptOther.run();
+    }
+    assertThat(get(otherKey, "/a").value()).isEqualTo(toBytes("[1]"));
+  }
+
+  @Test
+  void replayAtItsDeferralLimitContinuesAfterTheAcceptance() {
+    ByteKey deletedKey = DocumentKeys.encode(1, "deleted");
+    String largeText = "\"" + "x".repeat(7 << 20) + "\"";
+    startRetaining();
+    Runnable restoreOlder = copyDatabase();
+    insertWithBypass("foreign");
+    awaitProblem("collection trips");
+    acceptContents();
+    write(KEY, append("/a", "2"));
+    write(deletedKey, replace("{}"));
+    for (int index = 0; index < 6; index++) {
+      write(DocumentKeys.encode(1, "large" + index), replace(largeText));
+      awaitFlush();
+    }
+    // Neither of these documents' next flushes fits beside the 42 MiB that are deferred by then.
+    write(KEY, append("/a", "3"), new Edit.Assign("/b", toBytes(largeText)));
+    awaitFlush();
+    write(deletedKey, replace(largeText), new Edit.Delete());
+    awaitFlush();
+
+    restoreOlder.run();
+    restartNode();
+    awaitProblem("cannot take those of document '1234567/12'");
+    setAccepted();
+    world.runUntil("the problem ends", 10_000, () -> state.isServing());
+
+    restartNode();
+    awaitFlush();
+    assertThat(read("/a")).isEqualTo("[1,2,3]");
+    assertThat(get(deletedKey, "").value()).isNull();
+    assertThat(trips.countDocuments()).isEqualTo(7);
+  }
+
   @Test
   void stateFromDuringADetachmentIsLeftAsItIsUntilTheLatestReturns() {
     catalog = catalog.apply(new SchemaChange.CreateCollection("other"));

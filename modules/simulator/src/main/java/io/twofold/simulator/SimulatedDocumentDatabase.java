@@ -385,6 +385,12 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
           });
     }
 
+    /** No collection here has an option or an index of another program. */
+    @Override
+    public CompletableFuture<?> checkOlderCollections(Catalog catalog, Set<Integer> disturbedIds) {
+      return call(() -> true);
+    }
+
     /** No other program writes here, so each older state has the documents of an attachment. */
     @Override
     public CompletableFuture<?> stopCollections(Catalog catalog, Set<Integer> collectionIds) {

@@ -93,13 +93,29 @@ final class ChangeReplayer {
     }
     ReplayState.Span origin = retained.findOrigin(found);
     if (origin != null) {
-      issueFence(
-          newFence -> {
-            retained.beginReplay(found, newFence);
-            log.whenDurable(() -> claimDatabase(found, origin.leaderId(), newFence));
-          });
+      checkCollections(found, () -> beginReplay(found, origin.leaderId()));
     }
     return origin != null;
+  }
+
+  /** Precedes the first write, which makes the database manage the collections of the catalog. */
+  private void checkCollections(long found, Runnable onChecked) {
+    Catalog catalog = collections.getCatalog();
+    Set<Integer> ids = retained.selectDisturbedIds(found);
+    if (ids.stream().anyMatch(id -> id >= catalog.nextId())) {
+      session.fail(OLD_CATALOG_PROBLEM);
+      return;
+    }
+    session.calls.await(
+        database.checkOlderCollections(catalog, ids), false, _ -> onChecked.run(), _ -> {});
+  }
+
+  private void beginReplay(long found, long leaderId) {
+    issueFence(
+        newFence -> {
+          retained.beginReplay(found, newFence);
+          log.whenDurable(() -> claimDatabase(found, leaderId, newFence));
+        });
   }
 
   private void claimDatabase(long found, long leaderId, long newFence) {
@@ -235,7 +251,13 @@ final class ChangeReplayer {
       String problem = result.foreignWrites().get(DocumentKeys.getCollectionId(key));
       problem = problem != null ? problem : result.validationErrors().get(key);
       if (problem == null && deferrals.get().isDeferred(changes.getLast())) {
-        problem = "it has rejected an earlier one";
+        if (deferrals.get().tryDefer(changes)) {
+          step.changesByKey.remove(key);
+          continue;
+        }
+        // No flush lowers the deferred count during a replay, so this writes those changes too.
+        changes = deferrals.get().prependDeferred(changes);
+        step.changesByKey.put(key, changes);
       }
       if (problem != null) {
         if (!tryDefer(step, key, problem)) {
@@ -277,6 +299,7 @@ final class ChangeReplayer {
     }
     Runnable onWritten =
         () -> {
+          batch.values().forEach(changes -> deferrals.get().removeWritten(changes.getLast()));
           step.changesByKey.keySet().removeAll(batch.keySet());
           replayDocuments(step);
         };

@@ -205,6 +205,14 @@ public interface DocumentDatabase {
   CompletableFuture<Boolean> replaceFence(long expectedFence, long expectedLeaderId, long newFence);
 
   /**
+   * Fails if an older state has a collection of {@code catalog} in a form that cannot be managed.
+   * Changes nothing, and may read all documents of {@code disturbedIds}.
+   *
+   * @param disturbedIds the collections whose attachment or foreign write that state may lack
+   */
+  CompletableFuture<?> checkOlderCollections(Catalog catalog, Set<Integer> disturbedIds);
+
+  /**
    * Durably stops each of {@code collectionIds} that {@code catalog} has, as a foreign write does,
    * since the database has returned to a state that may lack some of its documents. Later calls
    * report every collection that is stopped by now.

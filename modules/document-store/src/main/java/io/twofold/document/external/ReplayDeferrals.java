@@ -6,6 +6,8 @@ import io.twofold.document.json.Outline;
 import io.twofold.document.store.Document;
 import io.twofold.document.store.DocumentStore;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Turns the retained changes of a document that a replay cannot write into unflushed ones again.
@@ -21,6 +23,31 @@ record ReplayDeferrals(UnflushedChanges changes, ChangeFlusher flusher) {
   boolean isDeferred(FlushedChange change) {
     List<Change> unflushed = changes.get(change.key());
     return !unflushed.isEmpty() && unflushed.getFirst().version() <= change.version();
+  }
+
+  /** Returns {@code later} with its document's earlier deferred changes, oldest first. */
+  List<FlushedChange> prependDeferred(List<FlushedChange> later) {
+    FlushedChange last = later.getLast();
+    Map<Long, FlushedChange> changesByVersion = new TreeMap<>();
+    for (Change change : changes.get(last.key())) {
+      if (change.version() < last.version() && !change.patch().isEmpty()) {
+        changesByVersion.put(
+            change.version(),
+            new FlushedChange(
+                last.key(),
+                change.version(),
+                change.patch(),
+                last.writeTimeMs(),
+                change.result().outline().size()));
+      }
+    }
+    later.forEach(change -> changesByVersion.put(change.version(), change));
+    return List.copyOf(changesByVersion.values());
+  }
+
+  /** Removes the deferred changes up to {@code last}, whose flush would undo a later deletion. */
+  void removeWritten(FlushedChange last) {
+    changes.removeFlushed(last.key(), last.version());
   }
 
   /** Takes all or none of one document's changes. */

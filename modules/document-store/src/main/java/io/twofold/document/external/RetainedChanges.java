@@ -284,8 +284,15 @@ final class RetainedChanges {
   /** Returns the collections that the unfinished replay has yet to stop. */
   Set<Integer> selectIdsToStop() {
     Replay replay = requireNonNull(findReplay());
+    return replay.hasStoppedCollections() ? Set.of() : selectDisturbedIds(replay.originFence());
+  }
+
+  /**
+   * Returns the collections whose attachment or foreign write a state at {@code fence} may lack.
+   */
+  Set<Integer> selectDisturbedIds(long fence) {
     return requireNonNull(state).disturbances().stream()
-        .filter(each -> !replay.hasStoppedCollections() && each.fence() >= replay.originFence())
+        .filter(each -> each.fence() >= fence)
         .map(ReplayState.Disturbance::collectionId)
         .collect(Collectors.toSet());
   }

@@ -1,0 +1,13 @@
+# A replay at its limit of deferred changes never ended
+
+`stores9-1`, found by a tester after [states before an attachment became replayable](state-before-an-attachment-stopped-every-collection.md). No release had it.
+
+**Symptom.** A stopped collection had over 20,000 changes or 48 MiB to replay. After the acceptance, `status` said "it has rejected an earlier one", and all collections of the shard stayed down.
+
+**Cause.** A change of a document with a deferred change had to be deferred too, which the limit refused. No flush lowers that count during a replay.
+
+**Fix.** At the limit, the replay writes such a document's deferred changes with the later ones, and then removes them from the unflushed ones. If MongoDB rejects that write, the replay waits and names the real cause.
+
+**Test.** `DeferredWritesTest.replayAtItsDeferralLimitContinuesAfterTheAcceptance`.
+
+**Cost.** None.

@@ -76,7 +76,9 @@ class RowBinderTest {
             "note"),
         arguments(scanTable("depots", 10_001, null), ErrorCode.MALFORMED, "limit"),
         arguments(scanTable("depots", 1, "not base64!"), ErrorCode.MALFORMED, "cursor"),
-        arguments(scanTable("depots", 1, "AYEB" + "A".repeat(8000)), ErrorCode.MALFORMED, "cursor"),
+        // 8,449 bytes, which is one more than ScanPage.MAX_CURSOR_BYTES.
+        arguments(
+            scanTable("depots", 1, "AYEB" + "A".repeat(11_262)), ErrorCode.MALFORMED, "cursor"),
         arguments(scanTable("depots", 1, "AgAA"), ErrorCode.MALFORMED, "cursor"),
         arguments(
             new Operation.RowScan("events", none, toColumns("sequence", 1), none, 0, null),

@@ -12,4 +12,4 @@
 
 **Tests.** In `LateAnswerTest`: `otherCoordinatorShardServesNoHalfTransactionRightAfterAPartition`, `coordinatorShardOnOldImagesAbortsNoInheritedPrepareOfAnAppliedCommit`, `currentDisksCompleteTheCommitThatOldImagesLeftPrepared`, `powerLossLocksOnlyTheKeysOfAttemptsThatWroteToAStoppedShard`, `otherCoordinatorShardServesNothingOnceOneHasLostACommit` and `clusterServesAgainOnceACoordinatorShardHasItsCurrentDisks`.
 
-**Cost.** Such a loss stops the whole cluster. A prepare with two other voters is 5 bytes longer, in cluster version 7. After a reboot of all of a coordinator shard's nodes, an attempt that was in doubt keeps its locks while most nodes of one of its voters are down. That cannot be avoided, since the coordinator's log and the prepare are the same as after a lost commit. An attempt with over five voters, or from before the finalization, awaits all row and document shards.
+**Cost.** Such a loss stops the whole cluster. A prepare with two other voters is 5 bytes longer, in cluster version 7. After a reboot of all of a coordinator shard's nodes, an attempt that was in doubt keeps its locks while most nodes of one of its voters are down. That cannot be avoided, since the coordinator's log and the prepare are the same as after a lost commit. An attempt from before the finalization [is not protected](resumed-coordinator-awaited-unrelated-shards.md).

@@ -24,10 +24,10 @@ import io.twofold.transaction.AttemptRef;
 import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.LockToken;
 import io.twofold.transaction.MemberRejections;
-import io.twofold.transaction.OtherVoters;
-import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantRequest.Mode;
+import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -538,18 +538,18 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
         .setEarlierWaitMs((int) (stepStartLoopTimeMs - getQueueTimeMs()))
         .setWaitReported(getWindow(index).needsWaitReport(participants.getSendSequence(index)))
         .setGroup(transaction.isGroupRunning())
-        .setOtherVoters(packOtherVoters(index));
+        .setOtherVoters(listOtherVoters(index));
   }
 
-  private long packOtherVoters(int index) {
+  private List<ShardId> listOtherVoters(int index) {
     if (getMode(index) != Mode.PREPARE
         || !Feature.SHARD_COMPARISONS.isEnabledAt(coordinator.loop.getClusterVersion())) {
-      return OtherVoters.UNKNOWN;
+      return List.of();
     }
-    long voters = OtherVoters.NONE;
-    for (int other = 0; other < participants.count() && voters != OtherVoters.UNKNOWN; other++) {
+    List<ShardId> voters = new ArrayList<>(participants.count() - 1);
+    for (int other = 0; other < participants.count(); other++) {
       if (other != index && participants.hasFlag(other, WRITTEN)) {
-        voters = OtherVoters.addVoter(voters, participants.getShardCode(other));
+        voters.add(ShardId.fromCode(participants.getShardCode(other)));
       }
     }
     return voters;

@@ -31,7 +31,6 @@ import io.twofold.runtime.MessageGroup;
 import io.twofold.runtime.MessageHandler;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.AttemptMemory;
-import io.twofold.transaction.OtherVoters;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
 import io.twofold.transaction.PreparedAttemptGauge;
@@ -620,7 +619,7 @@ public final class Coordinator {
       }
       Message decision = commitDelivery.findCommit(inquiry.attempt(), inquiry.participant());
       if (decision == null) {
-        if (inquiry.term() < term && !isComparedWithVoters(inquiry.otherVoters())) {
+        if (mayHaveLostCommit(inquiry)) {
           return;
         }
         // R3: an attempt that has ended without a commit record is aborted.
@@ -635,16 +634,13 @@ public final class Coordinator {
   }
 
   /**
-   * Returns false while this shard may have resumed without a commit record that one of {@code
-   * otherVoters} has applied.
+   * Returns whether this shard may have resumed without a commit record that another voter of the
+   * attempt has applied.
    */
-  private boolean isComparedWithVoters(long otherVoters) {
-    return store.isComparedWithAllShards()
-        || (otherVoters == OtherVoters.UNKNOWN
-            ? links.getParticipants().stream()
-                .map(ShardId::code)
-                .allMatch(store::isComparedWithShard)
-            : OtherVoters.allMatch(otherVoters, store::isComparedWithShard));
+  private boolean mayHaveLostCommit(ParticipantResponse.Inquire inquiry) {
+    return inquiry.term() < store.findResumedTerm()
+        && !store.isComparedWithAllShards()
+        && !inquiry.otherVoters().stream().map(ShardId::code).allMatch(store::isComparedWithShard);
   }
 
   private void onTick() {

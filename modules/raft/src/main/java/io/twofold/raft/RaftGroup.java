@@ -60,6 +60,12 @@ public interface RaftGroup {
   /** Like {@link #isComparedWithAllShards}, for the shard with {@code shardCode}. */
   boolean isComparedWithShard(int shardCode);
 
+  /**
+   * Returns the term in which the group last resumed without proof, or 0 once every member has been
+   * compared. It can have lost only entries of earlier terms.
+   */
+  long findResumedTerm();
+
   /** Describes the log, also after {@link #close}. */
   LogSummary describeLog();
 

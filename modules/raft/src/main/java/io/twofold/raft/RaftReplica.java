@@ -189,6 +189,11 @@ public final class RaftReplica implements RaftGroup {
   }
 
   @Override
+  public long findResumedTerm() {
+    return state.getTermGaps().findResumedTerm();
+  }
+
+  @Override
   public LogSummary describeLog() {
     return LogSummary.of(state);
   }

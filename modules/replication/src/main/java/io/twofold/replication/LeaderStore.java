@@ -451,6 +451,11 @@ final class LeaderStore implements ReplicatedStore {
   }
 
   @Override
+  public long findResumedTerm() {
+    return raft.findResumedTerm();
+  }
+
+  @Override
   public boolean hasWriteBacklog() {
     return unappliedBytes + state.getOpenBatchBytes() > loop.getLimit(MAX_UNAPPLIED_BYTES) / 2;
   }

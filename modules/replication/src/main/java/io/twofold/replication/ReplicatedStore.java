@@ -249,4 +249,9 @@ public interface ReplicatedStore {
   default boolean isComparedWithShard(int shardCode) {
     return true;
   }
+
+  /** See {@link io.twofold.raft.RaftGroup#findResumedTerm}. */
+  default long findResumedTerm() {
+    return 0;
+  }
 }

@@ -368,6 +368,11 @@ final class ScriptedReplica implements RaftGroup {
   }
 
   @Override
+  public long findResumedTerm() {
+    return 0;
+  }
+
+  @Override
   public boolean isComparedWithAllShards() {
     return true;
   }

@@ -1,6 +1,7 @@
 package io.twofold.rowstore;
 
 import io.twofold.model.Limits;
+import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 record PrepareRecord(
     AttemptId id,
-    long otherVoters,
+    List<ShardId> otherVoters,
     int requestNumber,
     long voteToken,
     @Nullable List<byte[]> results,

@@ -3,6 +3,7 @@ package io.twofold.transaction;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteWriter;
+import java.util.List;
 
 /** Whatever names an attempt. Messages and slots have the fields of its id inline. */
 public interface AttemptRef {
@@ -13,8 +14,8 @@ public interface AttemptRef {
   long sequence();
 
   /** Returns the attempt's {@link OtherVoters}, as far as this reference knows them. */
-  default long otherVoters() {
-    return OtherVoters.UNKNOWN;
+  default List<ShardId> otherVoters() {
+    return List.of();
   }
 
   /** Returns the id as a value that can be kept. */

@@ -3,6 +3,7 @@ package io.twofold.transaction;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ErrorCode;
+import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ShardRouter;
 import io.twofold.transaction.ParticipantRequest.Mode;
@@ -79,7 +80,7 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   int coordinatorNodeId = ShardRouter.NO_LEADER;
 
   long catalogVersion;
-  long otherVoters;
+  List<ShardId> otherVoters = List.of();
 
   /** The delivery number of its Commit. */
   long deliveryNumber;
@@ -163,7 +164,7 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   }
 
   @Override
-  public final long otherVoters() {
+  public final List<ShardId> otherVoters() {
     return otherVoters;
   }
 

@@ -3,46 +3,32 @@ package io.twofold.transaction;
 import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
-import java.util.function.IntPredicate;
+import java.util.List;
 
 /**
- * The other shards that prepare an attempt, as a {@code long}: a one bit, followed by up to four
- * shard codes. Only their logs can show that a coordinator shard has lost the attempt's commit.
+ * Encodes the other shards that prepare an attempt. Only their logs can show that a coordinator
+ * shard has lost the attempt's commit. The list is empty before cluster version 7, and is never
+ * modified.
  */
 public final class OtherVoters {
-  /** Any shard may be a voter: there are over four, or the cluster version is below 7. */
-  public static final long UNKNOWN = 0;
-
-  public static final long NONE = 1;
-
-  private static final int CODE_MASK = (1 << ShardId.CODE_BITS) - 1;
-
   private OtherVoters() {}
 
-  public static long addVoter(long voters, int shardCode) {
-    return voters == UNKNOWN || Long.numberOfLeadingZeros(voters) <= ShardId.CODE_BITS
-        ? UNKNOWN
-        : voters << ShardId.CODE_BITS | shardCode;
+  public static ByteWriter encode(List<ShardId> voters, ByteWriter writer) {
+    return writer.writeList(voters, (shard, output) -> output.writeVarint(shard.code()));
   }
 
-  /** Returns whether {@code voters} are known, and {@code predicate} accepts all of their codes. */
-  public static boolean allMatch(long voters, IntPredicate predicate) {
-    for (long rest = voters; rest != NONE; rest >>>= ShardId.CODE_BITS) {
-      if (rest == UNKNOWN || !predicate.test((int) rest & CODE_MASK)) {
-        return false;
-      }
-    }
-    return true;
+  public static List<ShardId> decode(ByteReader reader) {
+    return reader.readList(input -> ShardId.fromCode(input.readVarintAsInt()));
   }
 
-  /** Ends a message or record. {@link #UNKNOWN} takes no byte, as in cluster version 6. */
-  public static void encodeSuffix(long voters, ByteWriter writer) {
-    if (voters != UNKNOWN) {
-      writer.writeVarint(voters);
+  /** Ends a message or record. An empty list takes no byte, as in cluster version 6. */
+  public static void encodeSuffix(List<ShardId> voters, ByteWriter writer) {
+    if (!voters.isEmpty()) {
+      encode(voters, writer);
     }
   }
 
-  public static long decodeSuffix(ByteReader reader) {
-    return reader.hasRemaining() ? reader.readVarint() : UNKNOWN;
+  public static List<ShardId> decodeSuffix(ByteReader reader) {
+    return reader.hasRemaining() ? decode(reader) : List.of();
   }
 }

@@ -1,10 +1,12 @@
 package io.twofold.transaction;
 
+import io.twofold.model.ShardId;
 import io.twofold.replication.Dependencies;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
+import java.util.List;
 
 /** A message from a coordinator to a participant. It may be lost or replayed (R6). */
 public sealed interface ParticipantRequest extends AttemptMessage {
@@ -47,7 +49,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
     private int earlierWaitMs;
     private boolean isGroup;
     boolean isWaitReported;
-    private long otherVoters;
+    private List<ShardId> otherVoters = List.of();
 
     /** Whether {@link #commands} outlives the handler of this message. */
     boolean areCommandsImmutable;
@@ -123,13 +125,13 @@ public sealed interface ParticipantRequest extends AttemptMessage {
     }
 
     /** Names the {@link OtherVoters} of a prepare, which stores them. */
-    public Execute setOtherVoters(long otherVoters) {
+    public Execute setOtherVoters(List<ShardId> otherVoters) {
       this.otherVoters = otherVoters;
       return this;
     }
 
     @Override
-    public long otherVoters() {
+    public List<ShardId> otherVoters() {
       return otherVoters;
     }
 

@@ -258,7 +258,7 @@ public sealed interface ParticipantResponse extends AttemptMessage {
    *
    * @param otherVoters see {@link OtherVoters}
    */
-  record Inquire(AttemptId attempt, ShardId participant, long otherVoters)
+  record Inquire(AttemptId attempt, ShardId participant, List<ShardId> otherVoters)
       implements ParticipantResponse, Immutable {
     private static final int TYPE = 4;
 

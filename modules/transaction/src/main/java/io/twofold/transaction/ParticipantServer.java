@@ -177,7 +177,7 @@ public final class ParticipantServer<A extends Branch> implements Drainable {
    * Registers an attempt that another instance prepared, or marks the known one as prepared. The
    * server inquires about it until it can call commit or abort.
    */
-  public A adoptPrepared(AttemptRef attempt, long otherVoters) {
+  public A adoptPrepared(AttemptRef attempt, List<ShardId> otherVoters) {
     A known = branches.find(attempt);
     A branch = known != null ? known : runner.addBranch(attempt);
     if (branch.isActive()) {
@@ -191,7 +191,7 @@ public final class ParticipantServer<A extends Branch> implements Drainable {
   /** Adopts an attempt during recovery, with what it takes to repeat its vote (R6). */
   public A adoptVote(
       AttemptRef attempt,
-      long otherVoters,
+      List<ShardId> otherVoters,
       int requestNumber,
       long lockToken,
       List<byte[]> results) {

@@ -2,24 +2,27 @@ package io.twofold.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
+import io.twofold.model.Role;
+import io.twofold.model.ShardId;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class OtherVotersTest {
-  @Test
-  void keepsFourShardCodesAndIsUnknownBeyond() {
-    long voters = OtherVoters.NONE;
-    for (int shardCode : List.of(16_383, 0, 1, 16_383)) {
-      voters = OtherVoters.addVoter(voters, shardCode);
-    }
-    List<Integer> shardCodes = new ArrayList<>();
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 5, ShardId.MAX_SHARDS_PER_ROLE})
+  void suffixKeepsAnyNumberOfVoters(int voterCount) {
+    List<ShardId> voters =
+        IntStream.range(0, voterCount).mapToObj(index -> ShardId.of(Role.ROW, index)).toList();
+    ByteWriter writer = new ByteWriter();
 
-    assertThat(OtherVoters.allMatch(voters, shardCodes::add)).isTrue();
-    assertThat(shardCodes).containsExactly(16_383, 1, 0, 16_383);
-    assertThat(OtherVoters.allMatch(voters, shardCode -> shardCode != 0)).isFalse();
-    assertThat(OtherVoters.addVoter(voters, 2)).isEqualTo(OtherVoters.UNKNOWN);
-    assertThat(OtherVoters.addVoter(OtherVoters.UNKNOWN, 2)).isEqualTo(OtherVoters.UNKNOWN);
-    assertThat(OtherVoters.allMatch(OtherVoters.UNKNOWN, _ -> true)).isFalse();
+    OtherVoters.encodeSuffix(voters, writer);
+
+    assertThat(writer.size() == 0).isEqualTo(voters.isEmpty());
+    assertThat(OtherVoters.decodeSuffix(new ByteReader(writer.array(), 0, writer.size())))
+        .isEqualTo(voters);
   }
 }

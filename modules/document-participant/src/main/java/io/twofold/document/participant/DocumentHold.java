@@ -9,6 +9,7 @@ import io.twofold.document.store.Deferrable;
 import io.twofold.document.store.Document;
 import io.twofold.document.store.Preloadable;
 import io.twofold.document.store.index.IndexUpdate;
+import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.lock.Hold;
@@ -70,7 +71,7 @@ final class DocumentHold extends Hold
   private @Nullable Draft draft;
 
   /** The other voters in the header of the draft's first edit, which an earlier step may lack. */
-  private long headerVoters;
+  private List<ShardId> headerVoters = List.of();
 
   /** Returns the first open hold from {@code hold} on, in its owner's order. */
   static @Nullable DocumentHold findOpen(@Nullable Hold hold) {
@@ -116,7 +117,7 @@ final class DocumentHold extends Hold
   boolean isIntentEncoded() {
     return intentPatch.editCount() == 1
         && !indexUpdate.hasKeys()
-        && headerVoters == branch.otherVoters();
+        && headerVoters.equals(branch.otherVoters());
   }
 
   /** Returns the attachment that prepares {@link #intentPatch} on {@link #version}. */

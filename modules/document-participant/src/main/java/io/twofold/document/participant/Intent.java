@@ -3,6 +3,7 @@ package io.twofold.document.participant;
 import io.twofold.document.json.Patch;
 import io.twofold.document.store.Versions;
 import io.twofold.document.store.index.IndexUpdate;
+import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
@@ -10,6 +11,7 @@ import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.AttemptRef;
 import io.twofold.transaction.OtherVoters;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * A prepared write, stored as its document's attachment.
@@ -20,7 +22,7 @@ import java.util.Arrays;
  * @param patch applies to the body beside it, which no one changes while the intent is there (R9)
  */
 public record Intent(
-    AttemptId attempt, long baseVersion, long otherVoters, IndexUpdate indexUpdate, Patch patch) {
+    AttemptId attempt, long baseVersion, List<ShardId> otherVoters, IndexUpdate indexUpdate, Patch patch) {
   /** The format version is this plus the flags of the optional fields. */
   private static final int FORMAT_VERSION = 1;
 
@@ -43,7 +45,7 @@ public record Intent(
     return new Intent(
         AttemptId.decode(reader),
         Versions.decode(reader),
-        (flags & HAS_OTHER_VOTERS) == 0 ? OtherVoters.UNKNOWN : reader.readVarint(),
+        (flags & HAS_OTHER_VOTERS) == 0 ? List.of() : OtherVoters.decode(reader),
         (flags & HAS_INDEX_UPDATE) == 0 ? IndexUpdate.NONE : IndexUpdate.decode(reader),
         Patch.wrapRest(reader));
   }
@@ -72,10 +74,10 @@ public record Intent(
 
   private static ByteWriter encodePrefix(
       AttemptRef attempt, long baseVersion, int flags, ByteWriter writer) {
-    boolean hasOtherVoters = attempt.otherVoters() != OtherVoters.UNKNOWN;
+    boolean hasOtherVoters = !attempt.otherVoters().isEmpty();
     writer.writeByte(FORMAT_VERSION + flags + (hasOtherVoters ? HAS_OTHER_VOTERS : 0));
     Versions.encode(baseVersion, attempt.encodeAttempt(writer));
-    return hasOtherVoters ? writer.writeVarint(attempt.otherVoters()) : writer;
+    return hasOtherVoters ? OtherVoters.encode(attempt.otherVoters(), writer) : writer;
   }
 
   private static byte[] appendEdits(ByteWriter header, Patch patch) {

@@ -46,6 +46,11 @@ public abstract class ForwardingStore implements ReplicatedStore {
   }
 
   @Override
+  public long findResumedTerm() {
+    return delegate.findResumedTerm();
+  }
+
+  @Override
   public long term() {
     return delegate.term();
   }

@@ -19,9 +19,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -198,6 +200,50 @@ final class LateAnswerTest extends RecoverableCluster {
     assertThat(readOn(runningCoordinator, first, lockedDocument)).containsExactly(0L, 0L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"7, 8", "6, 2"})
+  void powerLossLeavesNoAttemptWaitingForAShardThatItDidNotWrite(
+      int clusterVersion, int voterCount) {
+    documentShardCount = voterCount;
+    bootCluster(StoreKind.ROWS);
+    for (Host host : cluster.hosts()) {
+      host.machine().installRelease(clusterVersion);
+      host.machine().restart(CrashMode.PROCESS_KILL);
+    }
+    createTallies();
+    assertThat(getStatus(getGateway()).clusterVersion()).isEqualTo(clusterVersion);
+    Tally[] documents =
+        IntStream.range(0, voterCount)
+            .mapToObj(index -> createTally(new ShardId(Role.DOCUMENT, index)))
+            .toArray(Tally[]::new);
+    Cancellable lostVotes = prepareWithoutVotes(documents);
+    stopAllNodes();
+    lostVotes.cancel();
+    cluster.hosts().stream()
+        .filter(host -> !host.config().canHold(Role.ROW))
+        .forEach(host -> host.machine().start());
+    world.runFor(10_000);
+
+    assertThat(tryReadCounts(documents)).hasSize(voterCount).containsOnly(0L);
+  }
+
+  @Test
+  void failoverAbortsAnAttemptThatBeganAfterThePowerLossWithoutItsOtherVoters() {
+    startCluster(StoreKind.ROWS);
+    Tally document = createTallyInOtherStore();
+    // One member stays down, so the coordinator shard keeps its term gaps.
+    getHost(8).machine().crash(CrashMode.POWER_LOSS);
+    cluster.hosts().subList(0, 3).forEach(host -> host.machine().restart(CrashMode.POWER_LOSS));
+    world.runFor(10_000);
+    Cancellable lostVotes = prepareWithoutVotes(first, document);
+    cluster.hosts().subList(3, 6).forEach(host -> host.machine().crash(CrashMode.PROCESS_KILL));
+    cluster.hosts().subList(0, 3).forEach(host -> host.machine().restart(CrashMode.PROCESS_KILL));
+    lostVotes.cancel();
+    world.runFor(10_000);
+
+    assertThat(tryReadCounts(document)).containsExactly(0L);
+  }
+
   @Test
   void oldImagesServeNoHalfTransactionWhileTheyReachNeitherTheOtherVoterNorItsCoordinator() {
     startWithDisjointCoordinators();
@@ -329,6 +375,15 @@ final class LateAnswerTest extends RecoverableCluster {
     oldHosts.forEach(host -> host.restoreImage(currentImages.get(oldHosts.indexOf(host))));
     startAllNodes();
     world.runFor(5_000);
+  }
+
+  /** Prepares one attempt on {@code tallies}, and drops its votes until the result is canceled. */
+  private Cancellable prepareWithoutVotes(Tally... tallies) {
+    Cancellable lostVotes = network.drop(matchEndpoint(Endpoint.COORDINATOR, COORDINATOR));
+    var _ = submit(createId(), Stream.of(tallies).map(Tally::increment).toArray(Operation[]::new));
+    world.runFor(100);
+    assertThat(countPreparedAttempts()).isEqualTo(tallies.length);
+    return lostVotes;
   }
 
   private void rebootOnImages(List<Integer> nodeIds, List<Host.Image> images) {

@@ -10,6 +10,6 @@
 | Two drivers of a recovery store different epochs with one number. | [Fixed](../bugs/member-adopted-the-epoch-of-an-expelled-driver.md) |
 | A move back to five replicas ends early after an unreported move to three. | [Fixed](../bugs/growth-after-an-unreported-reduction-ended-early.md) |
 | A node from a third zone leaves one zone a majority while another node is dead. | Refuted by a run of the present planner: `PlacementTest.nodeOfAThirdZoneLeavesNoZoneAMajorityWhileAnotherIsDead` |
-| A coordinator replica with outdated answers to its probe suspects a loss throughout a cut, so that each election stops the cluster for 3 s. | Not examined |
+| A coordinator replica with outdated answers to its probe suspects a loss throughout a cut, so that each election stops the cluster for 3 s. | [Fixed](../bugs/outdated-probe-answers-stopped-the-cluster-at-each-election.md) |
 | A term gap outlasts the truncation of its entry, and then contains the position of a split's seal. | Not examined by a run. By reading, `ReplicaState.appendEntry` keeps such a gap, and the metadata's record of the later term normally hides the seal. |
 | A moved node counts as settled before it has its lease. | [Fixed](../bugs/moved-node-was-settled-without-its-lease.md) |

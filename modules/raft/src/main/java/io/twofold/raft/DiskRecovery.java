@@ -5,7 +5,9 @@ import io.twofold.raft.RaftMessage.ProbeReply;
 import io.twofold.raft.log.LogEntry;
 import io.twofold.runtime.Feature;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,7 @@ final class DiskRecovery {
   private final ReplicaState state;
   private final Runnable resetRole;
   private final ProbeAnswers answers;
+  private final Map<Integer, Long> answerTicksByNodeId = new TreeMap<>();
   private final Set<Integer> contactNodeIds = new TreeSet<>();
   private Phase phase;
   private long nonce;
@@ -141,6 +144,7 @@ final class DiskRecovery {
         && reply.nonce() == nonce
         && reported.equals(state.getIncarnations())) {
       answers.put(senderNodeId, reply);
+      answerTicksByNodeId.put(senderNodeId, tickCount);
       evaluateAnswers();
     }
   }
@@ -206,10 +210,21 @@ final class DiskRecovery {
   private @Nullable String findRollbackWaitReason() {
     String reason = state.findRollbackWaitReason(answers.findOtherVoters().isEmpty());
     if (reason == null && isProbing() && lacksProof()) {
-      reason =
-          state.findFloorWaitReason(LogPosition.max(answers.findFloor(), state.getLastPosition()));
+      LogPosition newest = LogPosition.max(answers.findFloor(), state.getLastPosition());
+      reason = state.findFloorWaitReason(newest, hasRecentMajority());
     }
     return reason != null || state.isCommittedVoter() ? reason : state.findJoinWaitReason();
+  }
+
+  /** Returns whether this replica and the voters that still answer its probes are a majority. */
+  private boolean hasRecentMajority() {
+    Set<Integer> otherVoters = answers.findOtherVoters();
+    long recentCount =
+        otherVoters.stream()
+            .map(answerTicksByNodeId::get)
+            .filter(tick -> tick != null && tickCount - tick <= state.timing.unreachableTicks())
+            .count();
+    return 2 * (recentCount + 1) > otherVoters.size() + 1;
   }
 
   /** Returns whether the voters that have answered may all lack a commit of this group. */

@@ -248,8 +248,8 @@ final class ReplicaState {
     }
   }
 
-  @Nullable String findFloorWaitReason(LogPosition newest) {
-    return options.rollbackCheck().findFloorWaitReason(newest);
+  @Nullable String findFloorWaitReason(LogPosition newest, boolean isRecent) {
+    return options.rollbackCheck().findFloorWaitReason(newest, isRecent);
   }
 
   /**

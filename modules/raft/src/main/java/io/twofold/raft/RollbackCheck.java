@@ -44,8 +44,10 @@ public interface RollbackCheck {
   /**
    * Returns why a probe that no majority of recovered voters has answered must not end with {@code
    * newest} as the highest position, or null.
+   *
+   * @param isRecent whether a majority still answers. Otherwise the group may have served since.
    */
-  default @Nullable String findFloorWaitReason(LogPosition newest) {
+  default @Nullable String findFloorWaitReason(LogPosition newest, boolean isRecent) {
     return null;
   }
 

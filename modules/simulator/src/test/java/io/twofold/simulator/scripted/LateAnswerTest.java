@@ -3,6 +3,7 @@ package io.twofold.simulator.scripted;
 import static io.twofold.simulator.scripted.Messages.matchEndpoint;
 import static io.twofold.simulator.scripted.Messages.matchReceiver;
 import static io.twofold.simulator.scripted.Messages.matchRequests;
+import static io.twofold.simulator.scripted.Messages.matchSender;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
@@ -300,6 +301,35 @@ final class LateAnswerTest extends RecoverableCluster {
     runOldImagesAfterCommit(document, first);
 
     assertThat(readOn(runningCoordinator, first, document)).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void replicaWithOutdatedProbeAnswersReportsNoLossAtAnElection() {
+    startCluster(StoreKind.DOCUMENTS);
+    List<Host> coordinators = cluster.hosts().subList(0, 3);
+    Host probing = coordinators.getLast();
+    // A probe does not end while a member that its node hears has not answered the survey.
+    Cancellable ownSurvey = network.drop(matchSender(probing).and(matchReceiver(getHost(8))));
+    Cancellable allSurveys =
+        network.drop(matchReceiver(getHost(8)).and(envelope -> envelope.senderNodeId() < 3));
+    coordinators.forEach(host -> host.machine().restart(CrashMode.POWER_LOSS));
+    world.runFor(2_000);
+    network.drop(matchEndpoint(Endpoint.RAFT, COORDINATOR).and(matchReceiver(probing)));
+    allSurveys.cancel();
+    world.runFor(5_000);
+    commit(first.increment(), second.increment());
+    world.runFor(1_000);
+    ownSurvey.cancel();
+    world.runFor(3_000);
+
+    Host leader = getLeader(COORDINATOR);
+    leader.machine().crash(CrashMode.PROCESS_KILL);
+    world.runFor(1_000);
+    leader.machine().start();
+    world.runFor(1_500);
+
+    assertThat(getNodeWarnings(getHost(3), getHost(3))).doesNotContain("has lost a commit");
+    assertThat(tryReadCounts(first, second)).containsExactly(1L, 1L);
   }
 
   @Test

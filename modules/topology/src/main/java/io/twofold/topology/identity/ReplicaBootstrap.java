@@ -187,8 +187,9 @@ public final class ReplicaBootstrap {
       }
 
       @Override
-      public @Nullable String findFloorWaitReason(LogPosition newest) {
-        if (shard.role() == Role.COORDINATOR
+      public @Nullable String findFloorWaitReason(LogPosition newest, boolean isRecent) {
+        if (isRecent
+            && shard.role() == Role.COORDINATOR
             && dependencySurvey.hasRecordedTermAfter(shard, newest.term())) {
           coordinatorLoss.onUnknownTerm(shard);
         }

@@ -34,6 +34,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -120,7 +121,10 @@ record NodeProcess(
             createDatabases(security.databaseUrls(), config, memory, leases),
             security.archiveStores(),
             config,
-            load);
+            load,
+            security.credentials() == null
+                ? List.of()
+                : security.credentials().pollFiles(Instant.now()));
     if (tracer != null) {
       node.setTracer(tracer);
     }

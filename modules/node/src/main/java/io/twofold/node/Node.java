@@ -328,7 +328,24 @@ public final class Node implements AutoCloseable {
       ClusterConfig config,
       MachineLoad load)
       throws IOException {
+    return start(runtime, engine, databases, archiveStores, config, load, List.of());
+  }
+
+  /**
+   * Starts a node whose first heartbeat already has {@code credentialWarnings}, which a
+   * finalization checks.
+   */
+  public static Node start(
+      NodeRuntime runtime,
+      StorageEngine engine,
+      ExternalDatabases databases,
+      ObjectStore.Factory archiveStores,
+      ClusterConfig config,
+      MachineLoad load,
+      List<String> credentialWarnings)
+      throws IOException {
     Node node = new Node(new RelayingRuntime(runtime), engine, databases, archiveStores, config);
+    node.setCredentialWarnings(credentialWarnings);
     PreparedAttemptGauge.registerEmptySeries(runtime.meters());
     node.topology.start(node.replicas, node.recovery);
     node.archive.getStartupCheck().start();

@@ -62,6 +62,8 @@ final class StubCluster implements ClusterService, AutoCloseable {
   volatile Authenticator authenticator = Authenticator.TRUST_ALL;
   volatile int clusterVersion = 7;
   volatile List<String> nodeWarnings = List.of();
+  volatile boolean areNodesReachable = true;
+  volatile int maxClusterVersion = 7;
   volatile int leaderIndex;
   volatile boolean isSaturated;
   private Catalog catalog = Catalog.EMPTY;
@@ -190,13 +192,13 @@ final class StubCluster implements ClusterService, AutoCloseable {
                         "127.0.0.1",
                         advertisedPorts.getOrDefault(i, servers.get(i).getGrpcPort()),
                         servers.get(i).getHttpPort(),
-                        true,
+                        areNodesReachable,
                         i,
                         NodeState.ACTIVE,
                         null,
                         nodeWarnings,
                         false,
-                        0))
+                        maxClusterVersion))
             .toList();
     return CompletableFuture.completedFuture(
         new ClusterStatus(

@@ -68,6 +68,20 @@ class TokenUpgradeTest {
   }
 
   @Test
+  void finalizationIsRefusedUntilEveryNodeHasReportedItsTokens() throws Exception {
+    setPrefixes(List.of("invoice-"));
+    cluster.areNodesReachable = false;
+    assertThat(sendFinalization()).contains("UNAVAILABLE", "node-0");
+
+    cluster.areNodesReachable = true;
+    cluster.maxClusterVersion = 6;
+    assertThat(sendFinalization()).contains("UNAVAILABLE", "node-0");
+
+    cluster.maxClusterVersion = 7;
+    assertThat(sendFinalization()).doesNotContain("INVALID");
+  }
+
+  @Test
   void tokenHasNoIdAfterTheFinalization() throws Exception {
     cluster.clusterVersion = 7;
 

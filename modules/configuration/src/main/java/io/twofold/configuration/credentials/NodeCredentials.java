@@ -96,8 +96,8 @@ public final class NodeCredentials implements AutoCloseable {
             TimeUnit.MILLISECONDS);
   }
 
-  /** Reloads what has changed, and returns the warnings. */
-  List<String> pollFiles(Instant now) {
+  /** Reloads what has changed, and returns the warnings. Not thread-safe. */
+  public List<String> pollFiles(Instant now) {
     List<String> warnings = new ArrayList<>();
     for (WatchedFile file : files) {
       try {

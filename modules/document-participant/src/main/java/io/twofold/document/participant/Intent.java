@@ -22,7 +22,11 @@ import java.util.List;
  * @param patch applies to the body beside it, which no one changes while the intent is there (R9)
  */
 public record Intent(
-    AttemptId attempt, long baseVersion, List<ShardId> otherVoters, IndexUpdate indexUpdate, Patch patch) {
+    AttemptId attempt,
+    long baseVersion,
+    List<ShardId> otherVoters,
+    IndexUpdate indexUpdate,
+    Patch patch) {
   /** The format version is this plus the flags of the optional fields. */
   private static final int FORMAT_VERSION = 1;
 

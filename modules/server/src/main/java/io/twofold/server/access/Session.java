@@ -16,6 +16,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.ImportStep;
 import io.twofold.model.Inspection;
 import io.twofold.model.Limits;
+import io.twofold.model.NodeState;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
@@ -316,6 +317,26 @@ public final class Session {
           throw createPrefixRefusal("on " + node.name() + ", " + warning);
         }
       }
+    }
+    if (!services.authenticator().equals(Authenticator.TRUST_ALL)) {
+      requireTokenReports(status);
+    }
+  }
+
+  /** A node that is starting or runs an earlier release has not reported its tokens. */
+  private static void requireTokenReports(ClusterStatus status) {
+    int version = Feature.REQUIRED_ID_PREFIXES.getVersion();
+    List<String> names =
+        status.nodes().stream()
+            .filter(node -> node.state() != NodeState.REMOVED)
+            .filter(node -> !node.reachable() || node.maxClusterVersion() < version)
+            .map(ClusterStatus.NodeStatus::name)
+            .toList();
+    if (!names.isEmpty()) {
+      throw TwofoldException.invalid(
+          ErrorCode.UNAVAILABLE,
+          "cannot check the tokens for cluster version %d, because its release is not running on %s. Start it there, or use `twofold cluster remove`"
+              .formatted(version, String.join(", ", names)));
     }
   }
 

@@ -15,7 +15,6 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A Java client or command of 0.3.0 or earlier is used. | [Row 1.12](documented-limits.md#1-lost-data-and-wrong-answers) | None: the faults are inside those released clients |
 | An expression replaces a MongoDB `long` past 32 bits with a result that fits 32 bits. | [Types of results](bugs/result-of-large-longs-became-an-int.md) | `MongoAttachmentTest.largeLongThatAnExpressionMakesSmallStaysALong` |
 | A cluster before version 7, or its copy, has a user's type that is no enum. | [Earlier attachments](bugs/earlier-attachment-compared-a-range-as-text.md) | `TextHeldEqualityTest.copiedRangeOfAnEarlierAttachmentIsNotComparedAsText` |
-| A name that both an export's source and the importing cluster have renamed is reused. | [`tools9-1`](bugs/reused-name-matched-an-imported-outcome.md) | `ImportedOutcomeTest.nameThatBothClustersRenamedAndThisOneReusedIsAConflict` |
 | An index has a type without a sort key after a lookup's `key`. | [`transfer6-18`](bugs/lookup-ordered-a-later-number-as-text.md) | `IndexSortTypeTest.lookupOrdersALaterArrayByItsValue` |
 
 ## Other issues

@@ -50,7 +50,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The source creates {@code stock} before {@code accounts}, so an import swaps their ids. */
 @Timeout(120)
@@ -138,11 +137,55 @@ class ImportedOutcomeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "tools9-1: the export's last definition is compared whatever names were reused since",
-      withExceptions = AssertionError.class)
   void nameThatBothClustersRenamedAndThisOneReusedIsAConflict() throws IOException {
     assertThat(resendAfterRenames(true)).isEqualTo(Status.ID_CONFLICT);
+  }
+
+  @Test
+  void nameThatIsRenamedAndReusedAlongAChainOfImportsIsAConflict() throws IOException {
+    Column amount = Column.of("amount", INT64).withNullable();
+    Operation otherPut = new Operation.RowPut("stock", KEY, Map.of("other", Value.of(5)));
+    Operation keptPut = new Operation.RowPut("stock", KEY, Map.of("kept", Value.of(5)));
+    Path changedExport;
+    try (EmbeddedCluster source = startCluster(directory.resolve("source"))) {
+      createTable(source, "stock");
+      for (String name : List.of("other", "kept")) {
+        changeSchema(source, new SchemaChange.AddColumn("stock", amount.withName(name)));
+      }
+      source.commit("put", otherPut);
+      source.commit("kept", keptPut);
+      changeSchema(source, new SchemaChange.RenameColumn("stock", "other", "amount"));
+      changedExport = exportCluster(source, directory.resolve("first"));
+    }
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("target"))) {
+      runImport(cluster, changedExport).assertSuccess();
+      assertThat(cluster.commit("put", createPut("stock")).duplicate()).isTrue();
+      changeSchema(cluster, new SchemaChange.RenameColumn("stock", "amount", "former"));
+      changedExport = exportCluster(cluster, directory.resolve("second"));
+    }
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("next"))) {
+      runImport(cluster, changedExport).assertSuccess();
+      changeSchema(cluster, new SchemaChange.AddColumn("stock", amount));
+
+      assertThat(cluster.submit("put", createPut("stock")).join().status())
+          .isEqualTo(Status.ID_CONFLICT);
+      assertThat(cluster.commit("put", otherPut).duplicate()).isTrue();
+      assertThat(cluster.commit("kept", keptPut).duplicate()).isTrue();
+    }
+  }
+
+  @Test
+  void nameOfARenamedColumnThatIsDroppedAndReusedIsAConflict() throws IOException {
+    try (EmbeddedCluster cluster = startCluster(directory)) {
+      createTable(cluster, "stock", "other");
+      cluster.commit("put", new Operation.RowPut("stock", KEY, Map.of("other", Value.of(5))));
+      changeSchema(cluster, new SchemaChange.RenameColumn("stock", "other", "amount"));
+      changeSchema(cluster, new SchemaChange.DropTable("stock"));
+      createTable(cluster, "stock", "amount");
+
+      assertThat(cluster.submit("put", createPut("stock")).join().status())
+          .isEqualTo(Status.ID_CONFLICT);
+    }
   }
 
   /** Returns the status of a put of a new column {@code amount}, under the id of another put. */

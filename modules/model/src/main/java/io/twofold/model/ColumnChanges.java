@@ -34,6 +34,15 @@ final class ColumnChanges {
     return changes.setBounds((SchemaChange.SetBounds) change);
   }
 
+  /** Returns {@code table} with the column {@code name} under a name that no column had in it. */
+  static Catalog.Table maskColumnName(Catalog.Table table, String name) {
+    int suffix = 0;
+    while (table.schema().findColumn("masked_" + suffix).isPresent()) {
+      suffix++;
+    }
+    return new ColumnChanges(table, 0, false).renameColumn(name, "masked_" + suffix);
+  }
+
   private Catalog.Table addColumn(Column column) {
     Optional<Column> existing = schema.findColumn(column.name());
     if (existing.isPresent()) {

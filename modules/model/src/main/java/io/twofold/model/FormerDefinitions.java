@@ -1,5 +1,6 @@
 package io.twofold.model;
 
+import io.twofold.model.ColumnNameHistory.ColumnId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -22,36 +23,26 @@ public final class FormerDefinitions {
   private static final int MAX_CHANGE_COUNT = 256;
   private static final int MAX_BYTES = 1 << 20;
 
-  /** A column of a table: its value index, or below 0 its position in the key. */
-  private record ColumnId(int tableId, int position) {}
-
   /** What the definitions under one table name, from the latest back, have called their columns. */
   private static final class LaterNames {
     private final Map<String, Set<ColumnId>> columnsByName = new HashMap<>();
-    private final Map<ColumnId, Set<String>> namesByColumn = new HashMap<>();
+    private final ColumnNameHistory history;
+
+    LaterNames(Catalog catalog, String tableName) {
+      history = new ColumnNameHistory(catalog, tableName);
+    }
 
     /**
-     * Returns false if a column was later renamed and its name reused. A new request with that name
-     * would then match the outcome of a request with the column's new name.
+     * Returns false if a column had several names and this one was later reused. A new request with
+     * that name would then match the outcome of a request with another of the column's names.
      */
     boolean addTable(Catalog.Table table) {
-      Map<String, Integer> positions = table.mapValueIndexes();
-      int keyPosition = 0;
-      for (List<String> key :
-          List.of(table.schema().partitionKey(), table.schema().clusteringKey())) {
-        for (String name : key) {
-          positions.put(name, --keyPosition);
-        }
-      }
       boolean isUnambiguous = true;
-      for (Map.Entry<String, Integer> position : positions.entrySet()) {
-        ColumnId column = new ColumnId(table.id(), position.getValue());
+      for (Map.Entry<String, ColumnId> column : ColumnNameHistory.mapColumnIds(table).entrySet()) {
         Set<ColumnId> columns =
-            columnsByName.computeIfAbsent(position.getKey(), unused -> new HashSet<>());
-        Set<String> names = namesByColumn.computeIfAbsent(column, unused -> new HashSet<>());
-        columns.add(column);
-        names.add(position.getKey());
-        isUnambiguous &= columns.size() == 1 || names.size() == 1;
+            columnsByName.computeIfAbsent(column.getKey(), unused -> new HashSet<>());
+        columns.add(column.getValue());
+        isUnambiguous &= columns.size() == 1 || !history.hasSeveralNames(column.getValue());
       }
       return isUnambiguous;
     }
@@ -127,14 +118,14 @@ public final class FormerDefinitions {
     Map<String, LaterNames> laterNamesByTable = new HashMap<>();
     tables.forEach(
         (name, table) ->
-            laterNamesByTable.computeIfAbsent(name, unused -> new LaterNames()).addTable(table));
+            laterNamesByTable.computeIfAbsent(name, unused -> new LaterNames(catalog, name)).addTable(table));
     for (Catalog former : catalog.formerDefinitions()) {
       if (copyStores(former, stores, tables, collections)) {
         for (Catalog.Table table : former.tables().values()) {
           String name = table.schema().name();
           if (tables.containsKey(name)
               && !laterNamesByTable
-                  .computeIfAbsent(name, unused -> new LaterNames())
+                  .computeIfAbsent(name, unused -> new LaterNames(catalog, name))
                   .addTable(table)) {
             return catalogs;
           }

@@ -41,14 +41,13 @@ record FormerSchemaComparer(
     if (catalog.formerDefinitions().isEmpty()) {
       return List.of();
     }
-    List<StoreName> stores =
-        Requests.getOperations(call.decodeRequest()).stream()
-            .map(StoreName::of)
-            .distinct()
-            .toList();
     // The comparisons of one call cost at most as much as the largest request.
     int maxCount = Math.max(1, Limits.MAX_REQUEST_BYTES / call.getEncodedRequest().length);
-    return FormerDefinitions.listCatalogs(catalog, stores).stream().limit(maxCount).toList();
+    return FormerDefinitions.listCatalogs(catalog, listStores(call)).stream().limit(maxCount).toList();
+  }
+
+  static List<StoreName> listStores(ClientCall call) {
+    return Requests.getOperations(call.decodeRequest()).stream().map(StoreName::of).distinct().toList();
   }
 
   /**

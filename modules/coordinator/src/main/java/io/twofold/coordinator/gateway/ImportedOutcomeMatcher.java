@@ -9,8 +9,8 @@ import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.outcome.Outcome;
 import io.twofold.coordinator.outcome.OutcomeImport;
+import io.twofold.model.AmbiguousColumns;
 import io.twofold.model.Catalog;
-import io.twofold.model.Column;
 import io.twofold.model.Operation;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
@@ -19,8 +19,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +52,8 @@ record ImportedOutcomeMatcher(RequestBinder binder) {
       Match match = compareUnder(source, call, outcome);
       if (match == null) {
         mismatches.add(source);
+      } else if (hasAmbiguousColumn(call, outcome, source, source)) {
+        return null;
       } else {
         matches.add(match);
       }
@@ -86,12 +86,11 @@ record ImportedOutcomeMatcher(RequestBinder binder) {
     for (Catalog source : sources) {
       match =
           FormerSchemaComparer.listFormerCatalogs(call, source).stream()
-              .takeWhile(former -> !hasReusedName(former, source, call.catalog))
               .map(former -> compareRequest(call.openRequest(), former, call, outcome))
               .filter(Objects::nonNull)
               .findFirst()
               .orElse(null);
-      if (match == null) {
+      if (match == null || hasAmbiguousColumn(call, outcome, match.source, source)) {
         return null;
       }
     }
@@ -100,26 +99,13 @@ record ImportedOutcomeMatcher(RequestBinder binder) {
         : new Match(match.source, match.reply.withoutResults());
   }
 
-  /**
-   * Returns whether {@code former} has a column name that {@code source} no longer has, but that is
-   * or was in use in {@code importing}. A request with that name may mean the later column.
-   */
-  private static boolean hasReusedName(Catalog former, Catalog source, Catalog importing) {
-    for (Catalog.Table table : former.tables().values()) {
-      for (Column column : table.schema().columns()) {
-        Predicate<Catalog> hasName =
-            catalog ->
-                Stream.ofNullable(catalog.tables().get(table.schema().name()))
-                    .anyMatch(other -> other.schema().findColumn(column.name()).isPresent());
-        if (source.tables().containsKey(table.schema().name())
-            && !hasName.test(source)
-            && (hasName.test(importing)
-                || importing.formerDefinitions().stream().anyMatch(hasName))) {
-          return true;
-        }
-      }
-    }
-    return false;
+  /** Returns whether {@code call} matches {@code definition} only by {@link AmbiguousColumns}. */
+  private boolean hasAmbiguousColumn(
+      ClientCall call, Outcome outcome, Catalog definition, Catalog source) {
+    Catalog masked =
+        AmbiguousColumns.maskNames(
+            definition, source, call.catalog, FormerSchemaComparer.listStores(call));
+    return !masked.equals(definition) && compareUnder(masked, call, outcome) == null;
   }
 
   private @Nullable Match compareUnder(Catalog source, ClientCall call, Outcome outcome) {

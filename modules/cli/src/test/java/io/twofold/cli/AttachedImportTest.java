@@ -434,6 +434,22 @@ class AttachedImportTest {
   }
 
   @Test
+  void onlyTheFirstLineOfAKeyThatExceedsATransactionIsAnInsertion()
+      throws IOException, SQLException {
+    attachTable(
+        """
+        CREATE TABLE t (id int8 PRIMARY KEY, version int8, note text, tags jsonb);
+        CREATE OR REPLACE FUNCTION check_first() RETURNS trigger LANGUAGE plpgsql AS
+          $$BEGIN IF NEW.version <> 1 THEN RAISE 'version must be 1'; END IF; RETURN NEW; END$$;
+        CREATE TRIGGER check_first BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION check_first()
+        """);
+
+    importLargeVersions("[]").assertSuccess();
+
+    assertThat(listValues("version")).containsExactly(Value.of(41));
+  }
+
+  @Test
   void detachmentNamesTheIndexesAndThePolicyThatEnd() throws SQLException {
     attachTable("CREATE TABLE t (id int8 PRIMARY KEY, serial text, seen timestamptz)");
     runTableCommand("add-index t by_serial serial --unique");

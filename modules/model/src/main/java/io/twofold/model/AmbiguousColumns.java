@@ -53,7 +53,10 @@ public final class AmbiguousColumns {
 
   /** {@code laterHistories} has the latest first. An import maps columns by their names. */
   private static boolean isAmbiguous(
-      String name, ColumnId column, ColumnNameHistory source, List<ColumnNameHistory> laterHistories) {
+      String name,
+      ColumnId column,
+      ColumnNameHistory source,
+      List<ColumnNameHistory> laterHistories) {
     boolean isRenamed = source.hasSeveralNames(column);
     boolean isReleased = !source.isCurrentName(name, column);
     boolean isReused = false;

@@ -118,7 +118,9 @@ public final class FormerDefinitions {
     Map<String, LaterNames> laterNamesByTable = new HashMap<>();
     tables.forEach(
         (name, table) ->
-            laterNamesByTable.computeIfAbsent(name, unused -> new LaterNames(catalog, name)).addTable(table));
+            laterNamesByTable
+                .computeIfAbsent(name, unused -> new LaterNames(catalog, name))
+                .addTable(table));
     for (Catalog former : catalog.formerDefinitions()) {
       if (copyStores(former, stores, tables, collections)) {
         for (Catalog.Table table : former.tables().values()) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Has PostgreSQL check a file's rows before the first one is written. They run as steps of
  * transactions that are then abandoned. All lines of one key share a transaction, since a trigger's
  * verdict may depend on the row that a line replaces. Lines that exceed a transaction continue in
- * another, unless the table has an update trigger.
+ * another after the key's first line, unless the table has an update trigger.
  *
  * @param options see {@link FileImport#writeRecords}
  */
@@ -93,9 +93,9 @@ public record FileDryRun(
   private void addLine(KeyLines lines, InputRecord input) {
     if (lines.characterCount > PARTITION_CHARACTERS) {
       checkTransaction(lines.records);
-      lines.records.clear();
       lines.characterCount = 0;
       lines.isCheckEnded = hasUpdateTrigger();
+      lines.records.subList(lines.isCheckEnded ? 0 : 1, lines.records.size()).clear();
     }
     if (!lines.isCheckEnded) {
       lines.records.add(input);
@@ -125,21 +125,28 @@ public record FileDryRun(
 
   private void checkTransaction(List<InputRecord> records) {
     List<List<InputRecord>> steps = splitIntoSteps(records);
-    while (!steps.isEmpty()) {
+    int repeatedCount = 0;
+    while (steps.size() > repeatedCount) {
       int checkedCount = 0;
       for (int attemptCount = 1; checkedCount == 0; attemptCount++) {
-        checkedCount = trySteps(steps, attemptCount == MAX_ATTEMPTS);
+        checkedCount = trySteps(steps, repeatedCount, attemptCount == MAX_ATTEMPTS);
       }
       // In another transaction, the trigger would compare the next line with the wrong row.
-      steps = hasUpdateTrigger() ? List.of() : steps.subList(checkedCount, steps.size());
+      if (hasUpdateTrigger()) {
+        return;
+      }
+      // Several steps have one key. Without its first line, the next would run as an insertion.
+      steps = new ArrayList<>(steps.subList(checkedCount, steps.size()));
+      steps.addFirst(List.of(records.getFirst()));
+      repeatedCount = 1;
     }
   }
 
   /**
    * Returns how many of {@code steps} fit a transaction, or 0 after a temporary failure, unless
-   * {@code isLastAttempt}.
+   * {@code isLastAttempt}. One step beyond the first {@code repeatedCount} must fit.
    */
-  private int trySteps(List<List<InputRecord>> steps, boolean isLastAttempt) {
+  private int trySteps(List<List<InputRecord>> steps, int repeatedCount, boolean isLastAttempt) {
     Reply begun = client.call(new Request.Begin(writer.createDryRunId(), 0, null));
     String handle = begun.handle();
     if (handle == null) {
@@ -156,7 +163,7 @@ public record FileDryRun(
                     index + 1,
                     step.stream().map(InputRecord::operation).toList(),
                     TransactionBatchWriter.TIMEOUT_MS));
-        if (index > 0 && isTransactionFull(reply.error(), isLastAttempt)) {
+        if (index > repeatedCount && isTransactionFull(reply.error(), isLastAttempt)) {
           return index;
         }
         if (!requireSuccess(reply, step, isLastAttempt)) {

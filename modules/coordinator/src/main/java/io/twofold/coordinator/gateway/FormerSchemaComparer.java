@@ -43,11 +43,16 @@ record FormerSchemaComparer(
     }
     // The comparisons of one call cost at most as much as the largest request.
     int maxCount = Math.max(1, Limits.MAX_REQUEST_BYTES / call.getEncodedRequest().length);
-    return FormerDefinitions.listCatalogs(catalog, listStores(call)).stream().limit(maxCount).toList();
+    return FormerDefinitions.listCatalogs(catalog, listStores(call)).stream()
+        .limit(maxCount)
+        .toList();
   }
 
   static List<StoreName> listStores(ClientCall call) {
-    return Requests.getOperations(call.decodeRequest()).stream().map(StoreName::of).distinct().toList();
+    return Requests.getOperations(call.decodeRequest()).stream()
+        .map(StoreName::of)
+        .distinct()
+        .toList();
   }
 
   /**

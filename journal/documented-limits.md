@@ -33,7 +33,7 @@ A review of release 0.6.0 listed the faults that its manual and journal already 
 | 2.1 | A scoped token decided other applications' ids | [Fixed](bugs/scoped-token-decided-other-ids.md) |
 | 2.2 | A fingerprint could be forged | [Fixed](bugs/built-collision-was-answered-as-a-duplicate.md) |
 | 2.3 | A leaked node key stayed good | [Fixed](bugs/retired-authority-stayed-connected.md) for open connections. For clients, see contradiction 16. |
-| 2.4 | Status, metrics and foreign keys leaked across scopes | Fixed for [the status](bugs/status-showed-other-stores-values.md) and [foreign keys](bugs/scoped-token-learned-another-table.md). Open for a reference that a trigger sets. |
+| 2.4 | Status, metrics and foreign keys leaked across scopes | Fixed for [the status](bugs/status-showed-other-stores-values.md) and [foreign keys](bugs/scoped-token-learned-another-table.md). So is [a reference that a trigger sets](bugs/trigger-set-a-reference-outside-the-scope.md), from the finalization on. |
 | 2.5 | Loopback has no authentication | No bug: it is the documented default, and `security: tls` requires tokens there. Unchanged. |
 | 2.6 | Nothing is encrypted at rest, and audit lines are not synced | No bug: missing features that no page promises. Unchanged. |
 
@@ -42,7 +42,7 @@ A review of release 0.6.0 listed the faults that its manual and journal already 
 | Row | Fault | State |
 |---|---|---|
 | 3.1 | A convoy after a partition | [Fixed](bugs/convoy-after-a-partition.md) |
-| 3.2 | An overloaded MongoDB stops commits | [Fixed](bugs/sudden-overload-of-mongodb-stopped-commits.md) in the simulator, and not verified on a real server. The lasting flush lag is open. |
+| 3.2 | An overloaded MongoDB stops commits | [Fixed](bugs/sudden-overload-of-mongodb-stopped-commits.md) in the simulator, and checked by one run on a real server. The lasting flush lag is open. |
 | 3.3 | A dropped collection stopped all others | [Fixed](bugs/lost-mongodb-collection-stopped-the-others.md) |
 | 3.4 | A row that PostgreSQL rejects stopped its shard | [Fixed](bugs/one-rejected-row-stopped-its-shard.md) |
 | 3.5 | A document that MongoDB rejects stopped its collection | Fixed for [a rejection](bugs/conditional-document-write-skipped-validation.md) and for [a timeout](bugs/flush-that-timed-out-stopped-its-shard.md) |
@@ -53,7 +53,7 @@ A review of release 0.6.0 listed the faults that its manual and journal already 
 | 3.10 | A convoy on exclusively locked keys | Open |
 | 3.11 | Successive idle holders stall a row | Open. [No order of the queue avoids it](bugs/successive-idle-adders-delayed-other-adds.md). |
 | 3.12 | 257 scans locked their table | [Fixed](bugs/many-scans-locked-their-table.md) |
-| 3.13 | A snapshot stalled all flushes | [Fixed](bugs/snapshot-waited-for-a-locked-table.md) for a locked table. Open for a slow connection. |
+| 3.13 | A snapshot stalled all flushes | [Fixed](bugs/snapshot-waited-for-a-locked-table.md) for a locked table, and for [a slow connection](bugs/slow-connection-of-a-view-delayed-flushes.md) |
 | 3.14 | A large document in MongoDB starves | [Open](bugs/rejected-edits-reloaded-a-large-document.md) while its node is short of CPU |
 | 3.15 | One dead and one rebooted replica stop a shard | Impossible: the rebooted disk may be an older copy, and only the dead replica could show that. |
 | 3.16 | A full follower filled its disk | Fixed: `FullDiskTest.shardTakesNoNewDataWhileOnlyAFullFollowerKeepsUp` |
@@ -73,7 +73,7 @@ A review of release 0.6.0 listed the faults that its manual and journal already 
 | Row | Fault | State |
 |---|---|---|
 | 4.1 | An import published data without its constraints | [Fixed](bugs/import-before-finalization-lacked-constraints.md) |
-| 4.2 | A resend conflicted after a drop or rename | [Fixed](bugs/resend-after-a-drop-or-rename-conflicted.md) for the last 256 such changes, also after [an import](bugs/import-omits-former-definitions.md). Open for [a reused name](bugs/reused-column-name-matched-another-request.md). |
+| 4.2 | A resend conflicted after a drop or rename | [Fixed](bugs/resend-after-a-drop-or-rename-conflicted.md) for the last 256 such changes, also after [an import](bugs/import-omits-former-definitions.md). Open for [a reused name](bugs/reused-column-name-matched-another-request.md), also [after an import](bugs/reused-name-matched-an-imported-outcome.md), and for a rounded `real` after a restore. |
 | 4.3 | A resend with an extended year conflicted again | [Fixed](bugs/valid-resend-no-longer-bound.md) |
 | 4.4 | A stopped node loses snapshots and backups | [A backup starts again](bugs/backup-failed-when-a-node-stopped.md). Open for snapshots. |
 | 4.5 | A feed cursor expired within its retention | [Fixed](bugs/feed-cursor-expired-after-1000-leaderships.md) for up to 65,536 leaderships |
@@ -142,7 +142,7 @@ A review of release 0.6.0 listed the faults that its manual and journal already 
 | A recovery sees only the survivors | Row 1.9 |
 | Another program's writes, and an older database | Rows 1.10 and 1.11 |
 | A clone takes the database | Row 1.4. Until its next renewal, an original that was cut off cannot know of the clone. Checking the lease in each flush was not tried, and would not give the clone the original's commits. |
-| Former directories beside an unmoved node | While the moved nodes are stopped, [that equals a move back](bugs/former-directories-join-the-lease-through-an-unmoved-node.md). |
+| Former directories beside an unmoved node | [Only the databases know the former directories](bugs/former-directories-served-while-the-moved-nodes-were-stopped.md), and only those left under 0.7.0. Open while none answers. |
 | One replica | Row 1.7 |
 | Old images of most replicas | While all nodes with the proof are down, the shard observes an ordinary reboot. Awaiting them would stop transactions that need no unreachable shard. |
 | Images of all replicas | Row 1.8 |

@@ -8,6 +8,6 @@ Entry: `clients8-10`. Found by a tester of the clients.
 
 **Fix.** From cluster version 7 an entry holds a [sort key](lookup-ordered-a-later-number-as-text.md) without the spelling. Before that, such a lookup is INVALID unless the `numeric` is the index's last column, where equal values are ordered by spelling and then by key.
 
-**Tests.** `TextHeldEqualityTest.lookupFindsEachSpellingOfANumber`.
+**Tests.** `TextHeldEqualityTest.lookupFindsEachSpellingOfANumber` and `IndexSortTypeTest.lookupOfANumberBeforeAnotherColumnIsRefusedUnderTheEarlierVersion`.
 
 **Cost.** Until the upgrade is finalized, a lookup by a `numeric` without a scale, or one that 0.6.0 attached, needs an index that ends with it.

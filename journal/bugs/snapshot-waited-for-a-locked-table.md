@@ -12,4 +12,4 @@ Found by a tester of the connectors, and listed as a known issue.
 
 **Cost.** A snapshot that opens during a rewrite of 0.2 to 2 s is now lost if it reads that table. It used to wait.
 
-**Remaining limit.** A slow connection still delays the flushes, so `viewThatWaitsForItsSnapshotDelaysNoFlushForSeconds` is still expected to fail.
+A slow connection has [its own fix](slow-connection-of-a-view-delayed-flushes.md).

@@ -153,15 +153,18 @@ class ImportVisibilityTest extends ExportTarget {
 
     CompletableFuture<CommandRun> command =
         CompletableFuture.supplyAsync(() -> runImport(target, policyExport));
+    int loadingSampleCount = 0;
     while (!command.isDone()) {
       Catalog catalog = target.getService().getCatalog().join();
       if (catalog.imports().listUnfinished().stream()
           .anyMatch(record -> record.phase() == ImportRecord.Phase.LOADING)) {
         assertThat(catalog.expiryPolicies()).isEmpty();
+        loadingSampleCount++;
       }
     }
 
     command.join().assertSuccess();
+    assertThat(loadingSampleCount).isPositive();
     assertThat(target.getService().getCatalog().join().expiryPolicies())
         .extracting(ExpiryPolicy::afterMs, ExpiryPolicy::isPaused)
         .containsExactly(tuple(Duration.ofDays(1).toMillis(), true));

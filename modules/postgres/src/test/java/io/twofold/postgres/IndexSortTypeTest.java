@@ -2,6 +2,7 @@ package io.twofold.postgres;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ErrorCode;
@@ -27,6 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** R117: an index orders a type that is held as text as PostgreSQL orders its values. */
 class IndexSortTypeTest extends AttachedCluster {
@@ -117,13 +119,15 @@ class IndexSortTypeTest extends AttachedCluster {
   @Test
   @ExpectedToFail(
       value = "transfer6-18: an entry holds the text of a type without a sort key",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void lookupOrdersALaterArrayByItsValue() {
     attachTables(
         "CREATE TABLE t (id int PRIMARY KEY, owner text, sizes int[]); INSERT INTO t VALUES (1, 'x', '{9}'), (2, 'x', '{10}')");
     cluster.changeSchema(new SchemaChange.AddIndex("t", "by_owner", List.of("owner", "sizes")));
 
-    assertThat(listIds("t", "by_owner", OWNER, false)).containsExactly(1L, 2L);
+    List<Long> ids = listIds("t", "by_owner", OWNER, false);
+
+    assertAll(() -> assertThat(ids).containsExactly(1L, 2L));
   }
 
   @Test
@@ -147,6 +151,19 @@ class IndexSortTypeTest extends AttachedCluster {
     cluster.commit(new Operation.RowDelete("t", createKey(6)));
     assertOrderedByValue();
     assertThat(listIds("t", "by_state", OWNER, false)).containsExactly(4L, 2L, 1L, 3L);
+  }
+
+  @Test
+  void lookupOfANumberBeforeAnotherColumnIsRefusedUnderTheEarlierVersion() {
+    attachUnderEarlierVersion();
+    cluster.changeSchema(new SchemaChange.AddIndex("t", "by_both", List.of("rate", "owner")));
+
+    for (Map<String, Value> from : List.of(OWNER, Map.<String, Value>of())) {
+      assertFails(
+          new Operation.RowScan("t", toRate("9"), from, Map.of(), 3, null).withIndex("by_both"),
+          ErrorCode.TYPE_MISMATCH,
+          "an index that ends with it");
+    }
   }
 
   @Test

@@ -48,6 +48,21 @@ class LargeEntryTest {
     assertThat(appends.messages()).hasSize(2);
   }
 
+  /** The simulator's own check admits {@link #ENTRY_BYTES}, for the headers of larger groups. */
+  @Test
+  void noEntrySizeMakesAnOrderedMessageExceedTheLimit() {
+    Interceptor orderedMessages = cluster.network.record(envelope -> envelope.segments() == null);
+
+    for (int entryBytes = 0; entryBytes <= ENTRY_BYTES; entryBytes += 4) {
+      awaitApplied(cluster.propose(1, entryBytes));
+    }
+
+    assertThat(orderedMessages.messages())
+        .map(envelope -> envelope.payload().length)
+        .isNotEmpty()
+        .allMatch(length -> length <= Message.MAX_ORDERED_BYTES.smallValue());
+  }
+
   @Test
   void streamOfLargeEntriesIsPipelined() {
     cluster.network.setLatencyUs(10_000, 10_000);

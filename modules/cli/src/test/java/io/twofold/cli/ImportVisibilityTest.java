@@ -142,14 +142,7 @@ class ImportVisibilityTest extends ExportTarget {
   /** The export's index prolongs the time between the last batch and the publication. */
   @Test
   void importHasNoPolicyOfItsExportWhileItCanBeAborted() throws IOException {
-    Path policyExport;
-    try (EmbeddedCluster source = startCluster(directory.resolve("source"))) {
-      changeSchema(source, new SchemaChange.CreateCollection("trips"));
-      changeSchema(
-          source, new SchemaChange.AddCollectionIndex("trips", "by_a", List.of("/a"), true));
-      changeSchema(source, new SchemaChange.SetExpiry(TRIPS, null, Duration.ofDays(1), false));
-      policyExport = exportCluster(source, directory);
-    }
+    Path policyExport = createExportWithPolicy();
 
     CompletableFuture<CommandRun> command =
         CompletableFuture.supplyAsync(() -> runImport(target, policyExport));
@@ -168,6 +161,19 @@ class ImportVisibilityTest extends ExportTarget {
     assertThat(target.getService().getCatalog().join().expiryPolicies())
         .extracting(ExpiryPolicy::afterMs, ExpiryPolicy::isPaused)
         .containsExactly(tuple(Duration.ofDays(1).toMillis(), true));
+  }
+
+  @Test
+  void importKeepsAStoresOwnPolicyThatDiffersFromTheExports() throws IOException {
+    Duration ownPeriod = Duration.ofDays(90);
+    changeSchema(target, new SchemaChange.CreateCollection("trips"));
+    changeSchema(target, new SchemaChange.SetExpiry(TRIPS, null, ownPeriod, false));
+
+    runImport(target, createExportWithPolicy()).assertSuccess();
+
+    assertThat(target.getService().getCatalog().join().expiryPolicies())
+        .extracting(ExpiryPolicy::afterMs, ExpiryPolicy::isPaused)
+        .containsExactly(tuple(ownPeriod.toMillis(), false));
   }
 
   @Test
@@ -254,6 +260,17 @@ class ImportVisibilityTest extends ExportTarget {
     try (EmbeddedCluster copy = copyTarget(isRestore)) {
       assertThat(countRecords(copy)).containsExactly(1, 1);
       assertThat(copy.commit("setup", PUT_ROW, PUT_DOCUMENT).duplicate()).isTrue();
+    }
+  }
+
+  /** Its collection has a unique index, and an expiry period of one day. */
+  private Path createExportWithPolicy() throws IOException {
+    try (EmbeddedCluster source = startCluster(directory.resolve("source"))) {
+      changeSchema(source, new SchemaChange.CreateCollection("trips"));
+      changeSchema(
+          source, new SchemaChange.AddCollectionIndex("trips", "by_a", List.of("/a"), true));
+      changeSchema(source, new SchemaChange.SetExpiry(TRIPS, null, Duration.ofDays(1), false));
+      return exportCluster(source, directory);
     }
   }
 

@@ -518,3 +518,28 @@ Both tests were at fault. Their replacements pass at `a41cb914` too. Another dev
 |---|---|---|
 | `ArchiveTest.currentArchiveReadsNoEntryFromTheDisk` | A shard's second upload still reads an entry from before the caching began. One shard uploaded nothing for the second point, and read that entry within the measurement. | It measures once every shard has uploaded twice. It fails without the caching. |
 | `DatabaseOverloadTest.commitsFollowTheDatabaseWhenTwiceItsCapacityIsOffered` | Commits are flushes plus the change of the backlog. Of 24 periods of 15 s under eight seeds, two exceeded the capacity, by up to 2.7%. | The upper rate holds over 45 s, and the lower one over 15, 30 and 45 s. It fails without `BacklogLimit`. |
+
+## A third reading of the tests of 0.7.0
+
+A model that wrote none of them read each removed or changed line of the tests, the simulator, its runtime and the checkers from `afd53a87` to `f9ddcd57`, and that first commit's changes of `ModuleBoundariesTest` and `StalledAttachmentTest`.
+Each removed `@ExpectedToFail` left its assertion or a stricter one, except in `ScopeTest`. All changes are as strict or stricter, except these:
+
+| Test | Verdict |
+|---|---|
+| `SimulatedLoop`, 512 bytes for an ordered message | Weaker: an unfragmented payload of one and a half times the limit passed. `LargeEntryTest.noEntrySizeMakesAnOrderedMessageExceedTheLimit` now fails on that. |
+| `TextHeldEqualityTest`, two refused lookups | Rightly served now, but the refusal before version 7 lost its only test. `IndexSortTypeTest` has one again. |
+| `ExpiryWorkload`, the excuse until the first read | Looser, as it must be. It excuses no early deletion, and the excused document is written again and must then expire on time. |
+| `LateAnswerTest`, two tests | One no longer reads the key in doubt, which now stays locked. The other's former case is `currentDisksCompleteTheCommitThatOldImagesLeftPrepared`, which demands the whole commit. |
+| `olderStateThatNoReplayCanRepairIsNotServed` | Two cases now demand only that the collection stops. The simulator does not model that stop. |
+| `ImportVisibilityTest`, paused policies | The replacement samples the catalog, and now needs a sample. No test covers [the two intervals](bugs/aborted-import-left-its-expiry-policy.md) that still leave a paused policy. |
+| `ScopeTest`, a trigger's reference | `TriggerScopeTest` checks the leak itself, at version 7. |
+| `ModuleBoundariesTest` | Looser by one package, which depends only on `model`. |
+
+### Mutations of the fixes for PostgreSQL and imports
+
+Each of 39 mutations disabled one line of a fix, or restored the former one. Several shared a build, each with its own test from the bug's file. The tests detected 37, and pass without a mutation.
+
+| Undetected mutation | Why | Test |
+|---|---|---|
+| An export's policy replaces a store's own | No test had both | `ImportVisibilityTest.importKeepsAStoresOwnPolicyThatDiffersFromTheExports` |
+| A key's dry run ends at its first full transaction | The invalid line is in a later part, which is checked anyway | None yet |

@@ -73,7 +73,7 @@ A review of release 0.6.0 listed the faults that its manual and journal already 
 | Row | Fault | State |
 |---|---|---|
 | 4.1 | An import published data without its constraints | [Fixed](bugs/import-before-finalization-lacked-constraints.md) |
-| 4.2 | A resend conflicted after a drop or rename | [Fixed](bugs/resend-after-a-drop-or-rename-conflicted.md) for the last 256 such changes, also after [an import](bugs/import-omits-former-definitions.md). Open for [a reused name](bugs/reused-column-name-matched-another-request.md), also [after an import](bugs/reused-name-matched-an-imported-outcome.md), and for a rounded `real` after a restore. |
+| 4.2 | A resend conflicted after a drop or rename | [Fixed](bugs/resend-after-a-drop-or-rename-conflicted.md) for the last 256 such changes, also after [an import](bugs/import-omits-former-definitions.md). Open for [a reused name](bugs/reused-column-name-matched-another-request.md), and for a rounded `real` after a restore. |
 | 4.3 | A resend with an extended year conflicted again | [Fixed](bugs/valid-resend-no-longer-bound.md) |
 | 4.4 | A stopped node loses snapshots and backups | [A backup starts again](bugs/backup-failed-when-a-node-stopped.md). Open for snapshots. |
 | 4.5 | A feed cursor expired within its retention | [Fixed](bugs/feed-cursor-expired-after-1000-leaderships.md) for up to 65,536 leaderships |

@@ -521,7 +521,7 @@ Both tests were at fault. Their replacements pass at `a41cb914` too. Another dev
 
 ## A third reading of the tests of 0.7.0
 
-A model that wrote none of them read each removed or changed line of the tests, the simulator, its runtime and the checkers from `afd53a87` to `f9ddcd57`, and that first commit's changes of `ModuleBoundariesTest` and `StalledAttachmentTest`.
+A model that wrote none of them read each removed or changed line of the tests, the simulator, its runtime and the checkers from `afd53a87` to `0a5f93b4`, and that first commit's changes of `ModuleBoundariesTest` and `StalledAttachmentTest`.
 Each removed `@ExpectedToFail` left its assertion or a stricter one, except in `ScopeTest`. All changes are as strict or stricter, except these:
 
 | Test | Verdict |
@@ -529,10 +529,11 @@ Each removed `@ExpectedToFail` left its assertion or a stricter one, except in `
 | `SimulatedLoop`, 512 bytes for an ordered message | Weaker: an unfragmented payload of one and a half times the limit passed. `LargeEntryTest.noEntrySizeMakesAnOrderedMessageExceedTheLimit` now fails on that. |
 | `TextHeldEqualityTest`, two refused lookups | Rightly served now, but the refusal before version 7 lost its only test. `IndexSortTypeTest` has one again. |
 | `ExpiryWorkload`, the excuse until the first read | Looser, as it must be. It excuses no early deletion, and the excused document is written again and must then expire on time. |
-| `LateAnswerTest`, two tests | One no longer reads the key in doubt, which now stays locked. The other's former case is `currentDisksCompleteTheCommitThatOldImagesLeftPrepared`, which demands the whole commit. |
+| `LateAnswerTest`, two tests | One no longer read the key in doubt, and now demands that it stays locked. The other's former case is `currentDisksCompleteTheCommitThatOldImagesLeftPrepared`, which demands the whole commit. |
 | `olderStateThatNoReplayCanRepairIsNotServed` | Two cases now demand only that the collection stops. The simulator does not model that stop. |
 | `ImportVisibilityTest`, paused policies | The replacement samples the catalog, and now needs a sample. No test covers [the two intervals](bugs/aborted-import-left-its-expiry-policy.md) that still leave a paused policy. |
 | `ScopeTest`, a trigger's reference | `TriggerScopeTest` checks the leak itself, at version 7. |
+| `RowBinderTest`, a long cursor | It follows the raised limit, and now exceeds it by one byte. |
 | `ModuleBoundariesTest` | Looser by one package, which depends only on `model`. |
 
 ### Mutations of the fixes for PostgreSQL and imports
@@ -541,5 +542,5 @@ Each of 39 mutations disabled one line of a fix, or restored the former one. Sev
 
 | Undetected mutation | Why | Test |
 |---|---|---|
-| An export's policy replaces a store's own | No test had both | `ImportVisibilityTest.importKeepsAStoresOwnPolicyThatDiffersFromTheExports` |
+| An export's policy replaces a store's own | That test's export has no policy | `ImportVisibilityTest.importKeepsAStoresOwnPolicyThatDiffersFromTheExports` |
 | A key's dry run ends at its first full transaction | The invalid line is in a later part, which is checked anyway | None yet |

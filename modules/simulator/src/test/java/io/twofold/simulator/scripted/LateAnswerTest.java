@@ -114,6 +114,7 @@ final class LateAnswerTest extends RecoverableCluster {
     stopCoordinator();
     lostCommits.cancel();
     oldHosts.forEach(host -> rebootOnImage(host, images.get(oldHosts.indexOf(host))));
+    assertThat(readOn(runningCoordinator, document)).isEmpty();
     commitOn(runningCoordinator, otherDocument);
 
     startAllNodes();

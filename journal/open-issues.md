@@ -15,6 +15,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A Java client or command of 0.3.0 or earlier is used. | [Row 1.12](documented-limits.md#1-lost-data-and-wrong-answers) | None: the faults are inside those released clients |
 | An expression replaces a MongoDB `long` past 32 bits with a result that fits 32 bits. | [Types of results](bugs/result-of-large-longs-became-an-int.md) | `MongoAttachmentTest.largeLongThatAnExpressionMakesSmallStaysALong` |
 | A cluster before version 7, or its copy, has a user's type that is no enum. | [Earlier attachments](bugs/earlier-attachment-compared-a-range-as-text.md) | `TextHeldEqualityTest.copiedRangeOfAnEarlierAttachmentIsNotComparedAsText` |
+| A column's name is reused after its rename has left the catalog, and so is an id. | [`tools9-1`](bugs/reused-name-matched-an-imported-outcome.md) | None: it was found by reading, and the former name is stored nowhere |
 | An index has a type without a sort key after a lookup's `key`. | [`transfer6-18`](bugs/lookup-ordered-a-later-number-as-text.md) | `IndexSortTypeTest.lookupOrdersALaterArrayByItsValue` |
 
 ## Other issues

@@ -17,7 +17,7 @@ A review of release 0.6.0 listed the faults that its manual and journal already 
 | 1.8 | Old images of all replicas form a rival | [Impossible](bugs/removed-nodes-on-old-images-formed-a-rival.md): until a member reaches them, they observe an ordinary reboot. |
 | 1.9 | A recovery on an old survivor loses a whole transaction | Impossible: no reachable byte differs from a history without it (`lossWithoutATraceIsWholeAndItsDirectoriesStayOut`). |
 | 1.10 | Another program's write overwrites a commit | Impossible to prevent: the database's owner can remove any guard. The store stops until an operator repairs or accepts it. A repair from the retained flushes was not tried, since it would undo an intended write. |
-| 1.11 | The database loses flushed data | Fixed within the replay window, for [MongoDB](bugs/older-mongodb-lost-acknowledged-documents.md) and for [a lagging standby](bugs/attachment-ignored-lagging-standbys.md). Impossible beyond it, where no copy is left. A MongoDB state from before an attachment [stops only that collection](bugs/state-before-an-attachment-stopped-every-collection.md). Open for one that precedes a detachment or a split. |
+| 1.11 | The database loses flushed data | Fixed within the replay window, for [MongoDB](bugs/older-mongodb-lost-acknowledged-documents.md) and for [a lagging standby](bugs/attachment-ignored-lagging-standbys.md). Impossible beyond it, where no copy is left. [Open](bugs/state-before-an-attachment-stopped-every-collection.md) for a state that precedes an attachment or the like. |
 | 1.12 | Old clients are admitted | [Fixed](bugs/old-client-charged-twice-across-a-restore.md) for a restore. Open for 0.3.0 and earlier: their requests equal those of a correct program that sends no optional header. |
 | 1.13 | The import of one file is visible in part | No bug: its batches are ordinary transactions in a store that stays in use. An export's import is atomic. |
 | 1.14 | A restore changed the type of a small `long` id | [Fixed](bugs/small-long-id-became-an-int.md) |

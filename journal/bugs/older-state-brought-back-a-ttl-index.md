@@ -6,9 +6,9 @@
 
 **Cause.** The replay registered the collection without the checks of an attachment or a creation.
 
-**Fix.** `OlderStateCheck` repeats them before the replay's first write: options and indexes for each unregistered collection, and the documents of an attached one. It also refuses a TTL index on a registered collection that has had a foreign write since.
+**Fix.** A state from before an attachment stops the shards again. A created collection had the same fault, so `OlderStateCheck` checks the options and indexes under its name before the replay's first write.
 The replay waits, with the violation in `status`, and starts once that is removed.
 
-**Test.** `DeferredWritesTest.replayWaitsUntilAnOlderCollectionCanBeManaged`.
+**Tests.** In `DeferredWritesTest`: `replayWaitsUntilAnOlderCollectionCanBeManaged` and `olderStateThatNoReplayCanRepairIsNotServed`.
 
-**Cost.** A violation delays all collections of the database's shards, since a registration covers a whole catalog. Such a replay first reads each attached collection in full, and again at each attempt while a document is refused.
+**Cost.** A violation delays all collections of the database's shards, since a registration covers a whole catalog.

@@ -6,13 +6,9 @@ The remainder of [`transfer6-12`](older-mongodb-lost-acknowledged-documents.md),
 
 **Cause.** Such a state may lack documents that no shard has written, and a shard stored only one lowest fence for all collections.
 
-**Fix.** `ReplayState` stores that fence for each collection. A replay from before it first stops that collection as a foreign write does, keeps its changes as unflushed commits, and repairs the others.
-The operator puts back the documents or the newer state, or accepts the contents. Twofold never had a copy of those documents, so it cannot do more.
+**State.** Open. The shards stop, and need the newer state or a backup.
 
-**Tests.** In `DeferredWritesTest`: `stateFromBeforeAnAttachmentStopsOnlyThatCollection` and `stateFromBeforeAnAcceptanceNeedsAnotherAcceptance`. They replace the two cases of `olderStateThatNoReplayCanRepairIsNotServed` that required the stop of the shard.
+**What failed.** A replay that stopped only the affected collection, until an operator accepted its contents, was undone. A tester found that [an older TTL index deleted replayed commits](older-state-brought-back-a-ttl-index.md),
+and saw a retained append create a fragment of a document that the older state lacked. A retained edit does not identify the body that it was applied to, so the replay cannot detect that. Such a replay also lacked the owner's indexes.
 
-**Cost.** The stored format of cluster version 7 changed. If the newer state returns after such a replay, the collection needs an acceptance too.
-
-**Regressions.** [An older TTL index deleted replayed commits](older-state-brought-back-a-ttl-index.md), and [a replay at its limit never ended](replay-at-its-deferral-limit-never-ended.md).
-
-**Left.** A state from before a detachment, a split or a `cluster recover` still stops the shard: its changes belong to a collection that the owner has written since, or are in another shard's log, or in none.
+**Tests.** In `DeferredWritesTest`: `stateFromBeforeAnAttachmentStopsNoOtherCollection` is expected to fail, and `olderStateThatNoReplayCanRepairIsNotServed` asserts the stop.

@@ -103,13 +103,6 @@ final class AttachmentCheck {
     MongoCollections.requireNoViolation(name, violations);
   }
 
-  void requireNoTtlIndex() {
-    IndexDefinition.listAll(collections.connection(), name).stream()
-        .filter(IndexDefinition::isTtl)
-        .forEach(index -> checkIndex(index, true));
-    MongoCollections.requireNoViolation(name, violations);
-  }
-
   /** Returns the indexes. */
   private List<IndexDefinition> checkDefinition(boolean mayAlter) {
     violations.addAll(MongoCollections.listOptionViolations(name, description));

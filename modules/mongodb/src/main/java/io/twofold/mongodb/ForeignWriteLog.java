@@ -8,7 +8,6 @@ import com.mongodb.client.model.Projections;
 import com.mongodb.client.model.PushOptions;
 import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
-import io.twofold.model.Catalog;
 import io.twofold.mongodb.Registration.ManagedCollection;
 import io.twofold.mongodb.bson.BsonToJson;
 import java.util.ArrayList;
@@ -37,10 +36,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The documents {@code {_id: "changed/NAME", collectionId, time, documentId, accepted,
- * pendingShards, lastShard, publishedTime, idHashes, isOlderState}} in {@link
- * Registration#COLLECTION}. Each is another program's latest write to a collection, and stops that
- * until an operator sets {@code accepted}. Once no shard is pending, the acceptance is published in
- * the catalog, and transactions resume. Thread-safe.
+ * pendingShards, lastShard, publishedTime, idHashes}} in {@link Registration#COLLECTION}. Each is
+ * another program's latest write to a collection, and stops that until an operator sets {@code
+ * accepted}. Once no shard is pending, the acceptance is published in the catalog, and transactions
+ * resume. Thread-safe.
  */
 final class ForeignWriteLog {
   private static final String PREFIX = "changed/";
@@ -55,9 +54,6 @@ final class ForeignWriteLog {
 
   /** The latest {@link WrittenIds} of the writes that have caused the current stop. */
   private static final String ID_HASHES = "idHashes";
-
-  /** Whether the cause is no write, but the database's return to an older state. */
-  private static final String IS_OLDER_STATE = "isOlderState";
 
   /** {@code pendingShards} may still commit a transaction that saw the state before the write. */
   record Finding(
@@ -145,49 +141,33 @@ final class ForeignWriteLog {
       @Nullable BsonValue documentId,
       Set<BsonBinary> idHashes,
       BsonTimestamp time) {
-    recordFinding(collection.id(), collection.name(), documentId, idHashes, time, false);
-  }
-
-  /** Stops a collection, registered or not, whose documents an older state may lack. */
-  void recordOlderState(Catalog.DocumentCollection collection, BsonTimestamp time) {
-    recordFinding(collection.id(), collection.name(), null, Set.of(), time, true);
-  }
-
-  private void recordFinding(
-      int collectionId,
-      String name,
-      @Nullable BsonValue documentId,
-      Set<BsonBinary> idHashes,
-      BsonTimestamp time,
-      boolean isOlderState) {
     List<BsonBinary> hashes = new ArrayList<>(idHashes);
     if (documentId != null) {
       BsonBinary lastHash = WrittenIds.hashId(documentId);
       hashes.remove(lastHash);
       hashes.add(lastHash);
     }
-    Bson filter = Filters.eq(PREFIX + name);
+    Bson filter = Filters.eq(PREFIX + collection.name());
     metadata
         .get()
         .updateOne(
             filter, Updates.setOnInsert("collectionId", -1), new UpdateOptions().upsert(true));
     Bson isOlder =
         Filters.or(
-            Filters.lt("collectionId", collectionId),
-            Filters.and(Filters.eq("collectionId", collectionId), Filters.lt("time", time)));
+            Filters.lt("collectionId", collection.id()),
+            Filters.and(Filters.eq("collectionId", collection.id()), Filters.lt("time", time)));
     Bson isEarlierStop =
-        Filters.or(Filters.ne("accepted", false), Filters.ne("collectionId", collectionId));
+        Filters.or(Filters.ne("accepted", false), Filters.ne("collectionId", collection.id()));
     metadata.get().updateOne(Filters.and(filter, isOlder, isEarlierStop), Updates.unset(ID_HASHES));
     metadata
         .get()
         .updateOne(
             Filters.and(filter, isOlder),
             Updates.combine(
-                Updates.set("collectionId", collectionId),
+                Updates.set("collectionId", collection.id()),
                 Updates.set("time", time),
                 Updates.set("documentId", documentId == null ? BsonNull.VALUE : documentId),
                 Updates.set("accepted", false),
-                isOlderState ? Updates.set(IS_OLDER_STATE, true) : Updates.unset(IS_OLDER_STATE),
                 createHashAppend(hashes),
                 createPendingReset()));
   }
@@ -374,6 +354,14 @@ final class ForeignWriteLog {
   private static Finding decode(BsonDocument document) {
     String id = document.getString(RecordFormat.ID).getValue();
     String name = id.substring(PREFIX.length());
+    BsonValue documentId = document.get("documentId", BsonNull.VALUE);
+    String cause =
+        documentId.isNull()
+            ? "the oplog no longer shows whether another program has changed collection "
+                + name
+                + ", or that was renamed"
+            : "another program has changed or deleted document %.200s of collection %s"
+                .formatted(BsonToJson.format(documentId), name);
     return new Finding(
         document.getNumber("collectionId").intValue(),
         document.getTimestamp("time").getValue(),
@@ -384,20 +372,6 @@ final class ForeignWriteLog {
             .toList(),
         document.getNumber(LAST_SHARD, new BsonInt32(Integer.MAX_VALUE)).intValue(),
         "%s; check its contents, then run db.getCollection('%s').updateOne({_id: '%s'}, {$set: {accepted: true}})"
-            .formatted(describeCause(document, name), Registration.COLLECTION, id));
-  }
-
-  private static String describeCause(BsonDocument finding, String name) {
-    if (finding.containsKey(IS_OLDER_STATE)) {
-      return "it has returned to an older state, which may lack documents that another program wrote to collection "
-          + name;
-    }
-    BsonValue documentId = finding.get("documentId", BsonNull.VALUE);
-    return documentId.isNull()
-        ? "the oplog no longer shows whether another program has changed collection "
-            + name
-            + ", or that was renamed"
-        : "another program has changed or deleted document %.200s of collection %s"
-            .formatted(BsonToJson.format(documentId), name);
+            .formatted(cause, Registration.COLLECTION, id));
   }
 }

@@ -133,16 +133,12 @@ record IndexDefinition(BsonDocument description) {
     return description.get("language_override") instanceof BsonString name ? name.getValue() : null;
   }
 
-  boolean isTtl() {
-    return description.containsKey("expireAfterSeconds");
-  }
-
   /** Returns why no collection with this index can be managed, and the remedy, or null. */
   @Nullable String findRefusal(String collectionName) {
     String removal =
         "db.getCollection(%s).dropIndex(%s)"
             .formatted(quoteString(collectionName), quoteString(getName()));
-    if (isTtl()) {
+    if (description.containsKey("expireAfterSeconds")) {
       return "is a TTL index, which deletes documents without their locks: run %s, and then `twofold collection set-expiry`"
           .formatted(removal);
     }

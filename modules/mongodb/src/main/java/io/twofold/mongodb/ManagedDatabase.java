@@ -292,20 +292,10 @@ final class ManagedDatabase {
     return attachment;
   }
 
-  /** Repeats the checks of each attachment and creation that an older state lacks. */
-  void checkOlderCollections(Catalog catalog, Set<Integer> disturbedIds) {
-    attachmentCheckLock.lock();
-    try {
-      OlderStateCheck check =
-          new OlderStateCheck(
-              new MongoCollections(connection, connection.getDatabaseForScans()),
-              readRegistration(catalog));
-      for (Catalog.DocumentCollection collection : catalog.collections().values()) {
-        check.requireManageable(collection, disturbedIds.contains(collection.id()));
-      }
-    } finally {
-      attachmentCheckLock.unlock();
-    }
+  /** Repeats the checks of each creation that an older state lacks. */
+  void checkOlderCollections(Catalog catalog) {
+    OlderStateCheck check = new OlderStateCheck(getCollections(), readRegistration(catalog));
+    catalog.collections().values().forEach(check::requireManageable);
   }
 
   /**

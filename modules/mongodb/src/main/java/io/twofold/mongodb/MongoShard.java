@@ -171,27 +171,20 @@ record MongoShard(
   }
 
   @Override
-  public CompletableFuture<?> checkOlderCollections(Catalog catalog, Set<Integer> disturbedIds) {
+  public CompletableFuture<?> checkOlderCollections(Catalog catalog) {
     return call(
         () -> {
-          database.checkOlderCollections(catalog, disturbedIds);
-          return disturbedIds;
+          database.checkOlderCollections(catalog);
+          return catalog;
         });
   }
 
   @Override
-  public CompletableFuture<?> stopCollections(Catalog catalog, Set<Integer> collectionIds) {
+  public CompletableFuture<?> refreshForeignWrites(Catalog catalog) {
     return call(
         () -> {
-          for (Catalog.DocumentCollection collection : catalog.collections().values()) {
-            if (collectionIds.contains(collection.id())) {
-              database
-                  .getForeignWriteLog()
-                  .recordOlderState(collection, database.getConnection().readClusterTime());
-            }
-          }
           database.getDetector().refreshForeignWriteLog(database.getRegistration(catalog));
-          return collectionIds;
+          return catalog;
         });
   }
 

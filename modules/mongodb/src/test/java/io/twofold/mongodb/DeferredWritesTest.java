@@ -73,6 +73,7 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
 final class DeferredWritesTest extends MongoStoreContract {
@@ -1582,13 +1583,24 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"expiry", "copy"})
+  @ValueSource(strings = {"expiry", "acceptance", "attachment", "copy"})
   void olderStateThatNoReplayCanRepairIsNotServed(String cause) {
     startRetaining();
     Runnable restoreOlder = copyDatabase();
     write(KEY, append("/a", "2"));
-    if (cause.equals("expiry")) {
-      world.runFor(19_000);
+    switch (cause) {
+      case "expiry" -> world.runFor(19_000);
+      case "attachment" -> {
+        runCommand("{insert: 'other', documents: [{_id: 'k'}]}");
+        mongo.attachCollection("other", null, false).join();
+        catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
+      }
+      case "acceptance" -> {
+        insertWithBypass("foreign");
+        awaitProblem("collection trips");
+        acceptContents();
+      }
+      default -> {}
     }
     awaitFlush();
 
@@ -1601,105 +1613,53 @@ final class DeferredWritesTest extends MongoStoreContract {
     assertThat(trips.find().first().getArray("a")).hasSize(1);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void stateFromBeforeAnAttachmentStopsOnlyThatCollection(boolean returnsToLatest) {
-    ByteKey attachedKey = DocumentKeys.encode(2, "k");
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void stateFromBeforeAnAttachmentStopsNoOtherCollection() {
     runCommand("{create: 'other'}");
     startRetaining();
     Runnable restoreOlder = copyDatabase();
-    runCommand("{insert: 'other', documents: [{_id: 'k', a: [1]}]}");
     mongo.attachCollection("other", null, false).join();
     catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
-    write(attachedKey, append("/a", "2"));
     write(KEY, append("/a", "2"));
-    Runnable restoreLatest = copyDatabase();
+    awaitFlush();
 
     restoreOlder.run();
     restartNode();
-    assertThat(read("/a")).isEqualTo("[1,2]");
+    world.runFor(3_000);
     assertThat(store.findOutage(KEY)).isNull();
-    assertThat(store.findOutage(attachedKey)).contains("older state", "collection other");
-    assertThat(database.getCollection("other").countDocuments()).isZero();
-
-    if (returnsToLatest) {
-      restoreLatest.run();
-      restartNode();
-      assertThat(read("/a")).isEqualTo("[1,2]");
-    } else {
-      runCommand(
-          "{insert: 'other', documents: [{_id: 'k', a: [1]}], bypassDocumentValidation: true}");
-    }
-    runCommand(
-        "{update: 'twofold.metadata', updates: [{q: {_id: 'changed/other'}, u: {$set: {accepted: true}}}]}");
-    world.runUntil("the collection resumes", 10_000, () -> store.findOutage(attachedKey) == null);
-    assertThat(get(attachedKey, "/a").value()).isEqualTo(toBytes("[1,2]"));
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "attachment, TTL index",
-    "attachment, option validator",
-    "attachment, outside key_type",
-    "creation, TTL index",
-    "creation, option validator",
-    "acceptance, TTL index"
-  })
-  void replayWaitsUntilAnOlderCollectionCanBeManaged(String event, String violation) {
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          TTL index | {createIndexes: 'other', indexes: [{name: 'i', key: {at: 1}, expireAfterSeconds: 1}]} | {dropIndexes: 'other', index: 'i'}
+          option validator | {collMod: 'other', validator: {a: 1}} | {collMod: 'other', validator: {}}
+          """)
+  void replayWaitsUntilAnOlderCollectionCanBeManaged(
+      String violation, String addition, String removal) {
     ByteKey otherKey = DocumentKeys.encode(2, "k");
-    Catalog next = catalog.apply(new SchemaChange.CreateCollection("other"));
-    List<String> additionAndRemoval =
-        switch (violation) {
-          case "TTL index" ->
-              List.of(
-                  "{createIndexes: 'other', indexes: [{name: 'i', key: {at: 1}, expireAfterSeconds: 1}]}",
-                  "{dropIndexes: 'other', index: 'i'}");
-          case "option validator" ->
-              List.of("{collMod: 'other', validator: {a: 1}}", "{collMod: 'other', validator: {}}");
-          default ->
-              List.of(
-                  "{insert: 'other', documents: [{_id: 7}]}",
-                  "{delete: 'other', deletes: [{q: {_id: 7}, limit: 1}]}");
-        };
-    Runnable acceptOther =
-        () -> {
-          world.runUntil(
-              "the collection stops",
-              5_000,
-              () -> String.valueOf(store.findOutage(otherKey)).contains("accepted: true"));
-          runCommand(
-              "{update: 'twofold.metadata', updates: [{q: {_id: 'changed/other'}, u: {$set: {accepted: true}}}]}");
-          world.runUntil(
-              "the collection resumes", 10_000, () -> store.findOutage(otherKey) == null);
-        };
     runCommand("{create: 'other'}");
-    catalog = event.equals("acceptance") ? next : catalog;
     startRetaining();
     Runnable restoreOlder = copyDatabase();
-    if (event.equals("attachment")) {
-      mongo.attachCollection("other", null, false).join();
-    } else if (event.equals("acceptance")) {
-      runCommand("{insert: 'other', documents: [{_id: 'x'}], bypassDocumentValidation: true}");
-      acceptOther.run();
-    }
-    catalog = next;
+    catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
     write(otherKey, append("/a", "1"));
     write(KEY, append("/a", "2"));
     awaitFlush();
 
     restoreOlder.run();
     runCommand("{collMod: 'other', validator: {}}");
-    runCommand(additionAndRemoval.getFirst());
+    runCommand(addition);
     List<Long> olderFences = readFences();
     restartNode();
     awaitProblem(violation);
     assertThat(readFences()).isEqualTo(olderFences);
 
-    runCommand(additionAndRemoval.getLast());
+    runCommand(removal);
     assertThat(read("/a")).isEqualTo("[1,2]");
-    if (!event.equals("creation")) {
-      acceptOther.run();
-    }
     assertThat(get(otherKey, "/a").value()).isEqualTo(toBytes("[1]"));
   }
 
@@ -1709,9 +1669,6 @@ final class DeferredWritesTest extends MongoStoreContract {
     String largeText = "\"" + "x".repeat(7 << 20) + "\"";
     startRetaining();
     Runnable restoreOlder = copyDatabase();
-    insertWithBypass("foreign");
-    awaitProblem("collection trips");
-    acceptContents();
     write(KEY, append("/a", "2"));
     write(deletedKey, replace("{}"));
     for (int index = 0; index < 6; index++) {
@@ -1725,6 +1682,7 @@ final class DeferredWritesTest extends MongoStoreContract {
     awaitFlush();
 
     restoreOlder.run();
+    insertWithBypass("foreign");
     restartNode();
     awaitProblem("cannot take those of document '1234567/12'");
     setAccepted();
@@ -1734,7 +1692,7 @@ final class DeferredWritesTest extends MongoStoreContract {
     awaitFlush();
     assertThat(read("/a")).isEqualTo("[1,2,3]");
     assertThat(get(deletedKey, "").value()).isNull();
-    assertThat(trips.countDocuments()).isEqualTo(7);
+    assertThat(trips.countDocuments()).isEqualTo(8);
   }
 
   @Test
@@ -1757,24 +1715,6 @@ final class DeferredWritesTest extends MongoStoreContract {
 
     restoreLatest.run();
     world.runUntil("the shard resumes", 5_000, () -> store.findOutage(KEY) == null);
-  }
-
-  @Test
-  void stateFromBeforeAnAcceptanceNeedsAnotherAcceptance() {
-    startRetaining();
-    Runnable restoreOlder = copyDatabase();
-    write(KEY, append("/a", "2"));
-    insertWithBypass("foreign");
-    awaitProblem("collection trips");
-    acceptContents();
-    awaitFlush();
-
-    restoreOlder.run();
-    awaitProblem("older state");
-    assertThat(trips.find().first().getArray("a")).hasSize(1);
-
-    acceptContents();
-    assertThat(read("/a")).isEqualTo("[1,2]");
   }
 
   /** A detachment, or an attachment that fails after its check, leaves a marker. */

@@ -387,13 +387,13 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
 
     /** No collection here has an option or an index of another program. */
     @Override
-    public CompletableFuture<?> checkOlderCollections(Catalog catalog, Set<Integer> disturbedIds) {
+    public CompletableFuture<?> checkOlderCollections(Catalog catalog) {
       return call(() -> true);
     }
 
-    /** No other program writes here, so each older state has the documents of an attachment. */
+    /** No other program writes here. */
     @Override
-    public CompletableFuture<?> stopCollections(Catalog catalog, Set<Integer> collectionIds) {
+    public CompletableFuture<?> refreshForeignWrites(Catalog catalog) {
       return call(() -> true);
     }
 

@@ -38,8 +38,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChangeReplayer {
   private static final int MAX_BATCH_COUNT = 250;
-  private static final String OLD_CATALOG_PROBLEM =
-      "the catalog of this node is older than the writes that it must repeat";
 
   private final ReplicatedStore log;
   private final DocumentDatabase database;
@@ -93,21 +91,12 @@ final class ChangeReplayer {
     }
     ReplayState.Span origin = retained.findOrigin(found);
     if (origin != null) {
-      checkCollections(found, () -> beginReplay(found, origin.leaderId()));
+      // The first write makes the database manage the collections of the catalog.
+      session.calls.await(
+          database.checkOlderCollections(collections.getCatalog()),
+          _ -> beginReplay(found, origin.leaderId()));
     }
     return origin != null;
-  }
-
-  /** Precedes the first write, which makes the database manage the collections of the catalog. */
-  private void checkCollections(long found, Runnable onChecked) {
-    Catalog catalog = collections.getCatalog();
-    Set<Integer> ids = retained.selectDisturbedIds(found);
-    if (ids.stream().anyMatch(id -> id >= catalog.nextId())) {
-      session.fail(OLD_CATALOG_PROBLEM);
-      return;
-    }
-    session.calls.await(
-        database.checkOlderCollections(catalog, ids), false, _ -> onChecked.run(), _ -> {});
   }
 
   private void beginReplay(long found, long leaderId) {
@@ -133,23 +122,13 @@ final class ChangeReplayer {
   }
 
   private void raiseFence() {
-    sendBatch(List.of(), this::stopCollections, rejection -> session.fail(rejection.problem()));
+    sendBatch(
+        List.of(), this::refreshForeignWrites, rejection -> session.fail(rejection.problem()));
   }
 
-  /** A replay that fails later must not reset an operator's acceptance at each attempt. */
-  private void stopCollections() {
-    Catalog catalog = collections.getCatalog();
-    Set<Integer> ids = retained.selectIdsToStop();
-    if (ids.stream().anyMatch(id -> id >= catalog.nextId())) {
-      session.fail(OLD_CATALOG_PROBLEM);
-      return;
-    }
+  private void refreshForeignWrites() {
     session.calls.await(
-        database.stopCollections(catalog, ids),
-        _ -> {
-          retained.advanceReplay(requireNonNull(retained.findReplay()).cursor());
-          log.whenDurable(this::replayNextPage);
-        });
+        database.refreshForeignWrites(collections.getCatalog()), _ -> replayNextPage());
   }
 
   private void replayNextPage() {
@@ -225,7 +204,7 @@ final class ChangeReplayer {
     }
     if (changesByKey.keySet().stream()
         .anyMatch(key -> DocumentKeys.getCollectionId(key) >= catalog.nextId())) {
-      session.fail(OLD_CATALOG_PROBLEM);
+      session.fail("the catalog of this node is older than the writes that it must repeat");
       return;
     }
     changesByKey.keySet().removeIf(key -> collections.isDropped(DocumentKeys.getCollectionId(key)));

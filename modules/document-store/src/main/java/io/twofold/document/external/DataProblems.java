@@ -7,10 +7,7 @@ import io.twofold.runtime.ByteKey;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -173,17 +170,15 @@ final class DataProblems {
   }
 
   /**
-   * Returns the collections that have stopped, changed their reason or resumed since the last call.
+   * Returns whether a collection has stopped, or has changed its reason or resumed, since the last
+   * call.
    */
-  Set<Integer> pollRefusalChanges() {
+  boolean pollRefusalChange() {
     if (refusals.equals(polledRefusals)) {
-      return Set.of();
+      return false;
     }
-    Set<Integer> ids = new TreeSet<>(refusals.keySet());
-    ids.addAll(polledRefusals.keySet());
-    ids.removeIf(id -> Objects.equals(refusals.get(id), polledRefusals.get(id)));
     polledRefusals = Map.copyOf(refusals);
-    return ids;
+    return true;
   }
 
   /** Returns a problem of any collection, or null. */

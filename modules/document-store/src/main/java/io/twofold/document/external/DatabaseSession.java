@@ -512,7 +512,7 @@ final class DatabaseSession {
     snapshotTime = commitTime;
     isVerified = true;
     isReplaying = false;
-    retained.recordFence(newFence, appliedCatalog, problems.pollRefusalChanges());
+    retained.recordFence(newFence, appliedCatalog, problems.pollRefusalChange());
     isWriting = false;
     health.recordSuccess();
     scheduleCalls();

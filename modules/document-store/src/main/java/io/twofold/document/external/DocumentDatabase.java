@@ -205,19 +205,13 @@ public interface DocumentDatabase {
   CompletableFuture<Boolean> replaceFence(long expectedFence, long expectedLeaderId, long newFence);
 
   /**
-   * Fails if an older state has a collection of {@code catalog} in a form that cannot be managed.
-   * Changes nothing, and may read all documents of {@code disturbedIds}.
-   *
-   * @param disturbedIds the collections whose attachment or foreign write that state may lack
+   * Fails if an older state has, under the name of a collection that was created since, one that
+   * cannot be managed. Changes nothing.
    */
-  CompletableFuture<?> checkOlderCollections(Catalog catalog, Set<Integer> disturbedIds);
+  CompletableFuture<?> checkOlderCollections(Catalog catalog);
 
-  /**
-   * Durably stops each of {@code collectionIds} that {@code catalog} has, as a foreign write does,
-   * since the database has returned to a state that may lack some of its documents. Later calls
-   * report every collection that is stopped by now.
-   */
-  CompletableFuture<?> stopCollections(Catalog catalog, Set<Integer> collectionIds);
+  /** Makes later calls report every collection that is stopped by now, and no other. */
+  CompletableFuture<?> refreshForeignWrites(Catalog catalog);
 
   /** Gives a shard without a fence the inherited one, if its parent has durably reached that. */
   CompletableFuture<?> inheritFence(InheritedFence inherited);

@@ -6,7 +6,6 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Message;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param minFence the lowest fence that a replay can start from
  * @param catalogSignature changes with the shard's key range and the detachments of collections
  * @param nextId the lowest id of a collection that has not been checked for an attachment
- * @param disturbances the latest of each collection that has one from {@code minFence} on
  * @param spans say who has written the fences from {@code minFence} on, in ascending order
  * @param segments each segment's last fence, oldest first. The first one expires next.
  * @param segmentAgeMs for how long leaders have served since the last segment
@@ -26,7 +24,6 @@ record ReplayState(
     long minFence,
     long catalogSignature,
     int nextId,
-    List<Disturbance> disturbances,
     List<Span> spans,
     List<Long> segments,
     long segmentAgeMs,
@@ -38,20 +35,13 @@ record ReplayState(
   record Span(long firstFence, long leaderId, boolean isReplay) {}
 
   /**
-   * An attachment or a foreign write, by which a collection's documents have changed without a
-   * retained change. A database with a fence up to {@code fence} may lack it.
-   */
-  record Disturbance(int collectionId, long fence) {}
-
-  /**
    * An unfinished replay.
    *
    * @param originFence the fence of the database that it repairs
    * @param firstFence the first fence that it has issued
    * @param cursor the key of the first retained record that the database may lack
-   * @param hasStoppedCollections whether it has stopped those whose disturbances the database lacks
    */
-  record Replay(long originFence, long firstFence, ByteKey cursor, boolean hasStoppedCollections) {}
+  record Replay(long originFence, long firstFence, ByteKey cursor) {}
 
   static ReplayState decode(ByteReader reader) {
     int formatVersion = reader.readByte();
@@ -63,17 +53,12 @@ record ReplayState(
         reader.readLong(),
         reader.readLong(),
         reader.readVarintAsInt(),
-        reader.readList(input -> new Disturbance(input.readVarintAsInt(), input.readLong())),
         reader.readList(input -> new Span(input.readLong(), input.readLong(), input.readBoolean())),
         reader.readList(ByteReader::readLong),
         reader.readLong(),
         reader.readOptional(
             input ->
-                new Replay(
-                    input.readLong(),
-                    input.readLong(),
-                    new ByteKey(input.readBytes()),
-                    input.readBoolean())));
+                new Replay(input.readLong(), input.readLong(), new ByteKey(input.readBytes()))));
   }
 
   @Override
@@ -83,9 +68,6 @@ record ReplayState(
         .writeLong(minFence)
         .writeLong(catalogSignature)
         .writeVarint(nextId)
-        .writeList(
-            disturbances,
-            (each, output) -> output.writeVarint(each.collectionId).writeLong(each.fence))
         .writeList(
             spans,
             (span, output) ->
@@ -101,8 +83,7 @@ record ReplayState(
                 output
                     .writeLong(running.originFence)
                     .writeLong(running.firstFence)
-                    .writeBytes(running.cursor.bytes())
-                    .writeBoolean(running.hasStoppedCollections));
+                    .writeBytes(running.cursor.bytes()));
   }
 
   /** Returns the span of {@code fence}, or null if it precedes them all. */
@@ -113,17 +94,13 @@ record ReplayState(
         .orElse(null);
   }
 
-  /**
-   * Raises {@link #minFence}, and forgets the disturbances and spans below it, except the last
-   * span.
-   */
+  /** Raises {@link #minFence}, and forgets the spans below it except the last. */
   ReplayState withMinFence(long fence) {
     Span first = findSpan(fence);
     return new ReplayState(
         Math.max(minFence, fence),
         catalogSignature,
         nextId,
-        disturbances.stream().filter(each -> each.fence >= fence).toList(),
         first == null ? spans : List.copyOf(spans.subList(spans.indexOf(first), spans.size())),
         segments,
         segmentAgeMs,
@@ -131,26 +108,11 @@ record ReplayState(
   }
 
   ReplayState withCatalogSignature(long signature) {
-    return new ReplayState(
-        minFence, signature, nextId, disturbances, spans, segments, segmentAgeMs, replay);
+    return new ReplayState(minFence, signature, nextId, spans, segments, segmentAgeMs, replay);
   }
 
   ReplayState withNextId(int id) {
-    return new ReplayState(
-        minFence, catalogSignature, id, disturbances, spans, segments, segmentAgeMs, replay);
-  }
-
-  ReplayState withDisturbances(Set<Integer> collectionIds, long fence) {
-    if (collectionIds.isEmpty()) {
-      return this;
-    }
-    List<Disturbance> merged =
-        Stream.concat(
-                disturbances.stream().filter(each -> !collectionIds.contains(each.collectionId)),
-                collectionIds.stream().sorted().map(id -> new Disturbance(id, fence)))
-            .toList();
-    return new ReplayState(
-        minFence, catalogSignature, nextId, merged, spans, segments, segmentAgeMs, replay);
+    return new ReplayState(minFence, catalogSignature, id, spans, segments, segmentAgeMs, replay);
   }
 
   ReplayState withSpan(Span span) {
@@ -158,7 +120,6 @@ record ReplayState(
         minFence,
         catalogSignature,
         nextId,
-        disturbances,
         Stream.concat(spans.stream(), Stream.of(span)).toList(),
         segments,
         segmentAgeMs,
@@ -166,12 +127,11 @@ record ReplayState(
   }
 
   ReplayState withSegments(List<Long> newSegments, long ageMs) {
-    return new ReplayState(
-        minFence, catalogSignature, nextId, disturbances, spans, newSegments, ageMs, replay);
+    return new ReplayState(minFence, catalogSignature, nextId, spans, newSegments, ageMs, replay);
   }
 
   ReplayState withReplay(@Nullable Replay newReplay) {
     return new ReplayState(
-        minFence, catalogSignature, nextId, disturbances, spans, segments, segmentAgeMs, newReplay);
+        minFence, catalogSignature, nextId, spans, segments, segmentAgeMs, newReplay);
   }
 }

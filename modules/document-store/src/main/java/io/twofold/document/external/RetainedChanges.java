@@ -21,10 +21,8 @@ import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Message;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * under a fence at which its database had them. None is kept in memory. Their age is the time for
  * which leaders have served, so neither a wrong clock nor an outage expires them.
  *
- * <p>Documents also arrive or leave without a change. No replay starts from a state before a
- * detachment or a split. One from before an attachment or a foreign write stops that collection.
+ * <p>Documents also arrive or leave without a change: by an attachment, a detachment, a split or an
+ * accepted foreign write. No replay starts from a state before one of those.
  */
 final class RetainedChanges {
   private static final byte[] STATE_KEY = {DocumentFormat.FENCE_KEYSPACE, 2};
@@ -131,9 +129,9 @@ final class RetainedChanges {
    * Precedes the logging of a fence that the database has acknowledged outside a replay.
    *
    * @param catalog that of the write, whose collections the database has now
-   * @param disturbedIds the collections that have stopped or begun to resume since the last fence
+   * @param isDisturbed whether a collection has stopped or begun to resume since the last fence
    */
-  void recordFence(long fence, Catalog catalog, Set<Integer> disturbedIds) {
+  void recordFence(long fence, Catalog catalog, boolean isDisturbed) {
     if (windowMs == 0
         || (state == null
             && !Feature.DOCUMENT_REPLAY.isEnabledAt(log.loop().getClusterVersion()))) {
@@ -144,14 +142,7 @@ final class RetainedChanges {
         state != null
             ? state
             : new ReplayState(
-                fence + 1,
-                getCatalogSignature(),
-                catalog.nextId(),
-                List.of(),
-                List.of(),
-                List.of(),
-                0,
-                null);
+                fence + 1, getCatalogSignature(), catalog.nextId(), List.of(), List.of(), 0, null);
     Span span = next.findSpan(fence);
     if (span == null || span.isReplay() || span.leaderId() != leaderId) {
       next = next.withSpan(new Span(fence, leaderId, false));
@@ -160,24 +151,19 @@ final class RetainedChanges {
       next = next.withMinFence(next.spans().get(1).firstFence());
     }
     if (catalog.nextId() > next.nextId()) {
-      next =
-          next.withDisturbances(selectAttachedIds(catalog, next.nextId()), fence)
-              .withNextId(catalog.nextId());
+      isDisturbed |= mayHaveAttachment(catalog, next.nextId());
+      next = next.withNextId(catalog.nextId());
     }
-    next = next.withDisturbances(disturbedIds, fence);
-    if (next.catalogSignature() != getCatalogSignature()) {
+    if (isDisturbed || next.catalogSignature() != getCatalogSignature()) {
       // The database gets a catalog's collections only after the fence that carries it.
       next = next.withMinFence(fence + 1).withCatalogSignature(getCatalogSignature());
     }
     logState(next);
   }
 
-  /** Includes each collection whose creation is pending. */
-  private Set<Integer> selectAttachedIds(Catalog catalog, int minId) {
+  private boolean mayHaveAttachment(Catalog catalog, int minId) {
     return catalog.collections().values().stream()
-        .map(Catalog.DocumentCollection::id)
-        .filter(id -> id >= minId && !isCreatedEmpty.test(id))
-        .collect(Collectors.toSet());
+        .anyMatch(collection -> collection.id() >= minId && !isCreatedEmpty.test(collection.id()));
   }
 
   private void discardAll() {
@@ -278,29 +264,10 @@ final class RetainedChanges {
       // The first fence of that attempt may still arrive.
       return;
     }
-    logState(current.withReplay(new Replay(originFence, firstFence, cursor, false)));
+    logState(current.withReplay(new Replay(originFence, firstFence, cursor)));
   }
 
-  /** Returns the collections that the unfinished replay has yet to stop. */
-  Set<Integer> selectIdsToStop() {
-    Replay replay = requireNonNull(findReplay());
-    return replay.hasStoppedCollections() ? Set.of() : selectDisturbedIds(replay.originFence());
-  }
-
-  /**
-   * Returns the collections whose attachment or foreign write a state at {@code fence} may lack.
-   */
-  Set<Integer> selectDisturbedIds(long fence) {
-    return requireNonNull(state).disturbances().stream()
-        .filter(each -> each.fence() >= fence)
-        .map(ReplayState.Disturbance::collectionId)
-        .collect(Collectors.toSet());
-  }
-
-  /**
-   * Records that the collections are stopped, and that the database has the records before {@code
-   * cursor}, or all if that is null.
-   */
+  /** Records that the database has the records before {@code cursor}, or all if that is null. */
   void advanceReplay(@Nullable ByteKey cursor) {
     Replay replay = requireNonNull(findReplay());
     logState(
@@ -308,7 +275,7 @@ final class RetainedChanges {
             .withReplay(
                 cursor == null
                     ? null
-                    : new Replay(replay.originFence(), replay.firstFence(), cursor, true)));
+                    : new Replay(replay.originFence(), replay.firstFence(), cursor)));
   }
 
   /** Passes the replay's next flushes, oldest first, and the cursor after them: null at the end. */

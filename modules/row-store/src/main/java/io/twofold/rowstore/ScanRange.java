@@ -58,21 +58,32 @@ record ScanRange(byte[] key, byte[] fromKey, byte[] toKey, List<ShardId> shards)
   /** Takes the key's strings as they are spelled, which is how a fingerprint has them. */
   static ScanRange bindIndex(RowOperationView scan, IndexLayout index, ShardMap shardMap) {
     IndexLayout unsorted = index.getUnsortedLayout();
-    byte[] prefix = appendValues(unsorted, index.getPrefix(), 0, "key", scan.key());
+    // The limit applies to the entries' encoding, which omits a number's trailing zeros.
+    byte[] prefix = appendValues(index, index.getPrefix(), 0, "key", scan.key());
+    requireWithinLimit(index, "key", prefix);
     requireOrderedRange(scan, index);
-    return bindIndex(scan, unsorted, prefix, locateValues(index.getTable(), scan.key(), shardMap));
+    List<ShardId> shards = locateValues(index.getTable(), scan.key(), shardMap);
+    ScanRange range = bindIndex(scan, index, prefix, shards, true);
+    return unsorted == index
+        ? range
+        : bindIndex(
+            scan, unsorted, appendValues(unsorted, index.getPrefix(), 0, "key", scan.key()), shards, false);
   }
 
   private static ScanRange bindIndex(
-      RowOperationView scan, IndexLayout index, byte[] prefix, List<ShardId> shards) {
+      RowOperationView scan, IndexLayout index, byte[] prefix, List<ShardId> shards, boolean checksLimit) {
     int keyCount = scan.key().size();
+    byte[] fromKey = appendValues(index, prefix, keyCount, "from", scan.lowerBound());
+    byte[] toKey = appendValues(index, prefix, keyCount, "to", scan.upperBound());
+    if (checksLimit) {
+      requireWithinLimit(index, "from", fromKey);
+      requireWithinLimit(index, "to", toKey);
+    }
     byte[] end = keyCount == 0 ? IndexKeys.getEnd(prefix) : KeyCodec.getPrefixEnd(prefix);
     return new ScanRange(
         keyCount == index.getColumnNames().size() ? prefix : index.getPrefix(),
-        appendValues(index, prefix, keyCount, "from", scan.lowerBound()),
-        scan.upperBound().isEmpty()
-            ? end
-            : appendValues(index, prefix, keyCount, "to", scan.upperBound()),
+        fromKey,
+        scan.upperBound().isEmpty() ? end : toKey,
         shards);
   }
 
@@ -106,7 +117,7 @@ record ScanRange(byte[] key, byte[] fromKey, byte[] toKey, List<ShardId> shards)
       }
       values.add(value);
     }
-    return bindIndex(scan, index, index.encodeValueKey(values), shards);
+    return bindIndex(scan, index, index.encodeValueKey(values), shards, true);
   }
 
   private static void requireOneSpelling(TableLayout layout, Column column, TextHeldType type) {
@@ -176,14 +187,16 @@ record ScanRange(byte[] key, byte[] fromKey, byte[] toKey, List<ShardId> shards)
       }
       index.encodeValue(fromIndex + position, bindNullableValue(layout, field), writer);
     }
-    byte[] key = writer.toByteArray();
+    return writer.toByteArray();
+  }
+
+  private static void requireWithinLimit(IndexLayout index, String fieldName, byte[] key) {
     if (!index.fitsLimit(key)) {
       throw ColumnBinder.createError(
-          layout,
+          index.getTable(),
           ErrorCode.TOO_LARGE,
           fieldName + " exceeds " + Limits.MAX_INDEXED_BYTES + " bytes");
     }
-    return key;
   }
 
   /** Returns one shard if {@code values} have the whole partition key, and otherwise all. */

@@ -555,7 +555,7 @@ public record Catalog(
     return withTables(version + 1, newTables);
   }
 
-  Catalog withTables(long newVersion, Map<String, Table> newTables) {
+  public Catalog withTables(long newVersion, Map<String, Table> newTables) {
     return withStores(newVersion, newTables, collections);
   }
 

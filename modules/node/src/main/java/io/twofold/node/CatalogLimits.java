@@ -7,6 +7,7 @@ import io.twofold.model.Limits;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TwofoldException;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.stream.Stream;
@@ -34,6 +35,11 @@ public final class CatalogLimits {
     if (computePendingSize(catalog) > MAX_PENDING_BYTES) {
       throw TwofoldException.unavailable(
           "more than " + MAX_PENDING_BYTES + " bytes of schema changes wait for the feed");
+    }
+    for (String name : List.copyOf(changed.tables().keySet())) {
+      if (followUps.length > 0 && !catalog.tables().containsKey(name)) {
+        changed = EnumLabelLimits.limitLabels(catalog, changed, name, List.of());
+      }
     }
     int size = computeOwnSize(changed);
     if (size > Limits.MAX_CATALOG_BYTES && size > computeOwnSize(catalog)) {
@@ -82,7 +88,7 @@ public final class CatalogLimits {
         .sum();
   }
 
-  private static int computeOwnSize(Catalog catalog) {
+  static int computeOwnSize(Catalog catalog) {
     Catalog withoutTables =
         new Catalog(catalog.version(), catalog.nextId(), Map.of(), catalog.collections());
     return SchemaProtos.toProto(withoutTables).getSerializedSize()

@@ -1,12 +1,15 @@
 package io.twofold.node;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.Column;
 import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.SqlTraits;
 import io.twofold.model.StoreName;
 import io.twofold.replication.LeaderService;
 import io.twofold.runtime.Feature;
 import io.twofold.topology.metadata.ClusterMetadata;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,16 +25,26 @@ final class ComparedTypeRecorder {
 
   private final SchemaChanger changer;
 
-  /** By table id, the {@link Catalog.Table#attachedVersion} for which the catalog is complete. */
-  private final Map<Integer, Long> inspectedVersions = new ConcurrentHashMap<>();
+  /** The columns that need labels for an index that is about to be added. */
+  private final List<String> newIndexColumns;
 
-  private ComparedTypeRecorder(SchemaChanger changer) {
+  /** By table id, the state for which the catalog is complete. */
+  private final Map<Integer, TableState> inspectedStates = new ConcurrentHashMap<>();
+
+  private record TableState(long attachedVersion, List<String> indexedColumns) {
+    TableState(Catalog.Table table) {
+      this(table.attachedVersion(), EnumLabelLimits.listIndexedColumns(table));
+    }
+  }
+
+  private ComparedTypeRecorder(SchemaChanger changer, List<String> newIndexColumns) {
     this.changer = changer;
+    this.newIndexColumns = newIndexColumns;
   }
 
   /** Returns the service of the metadata shard's leader. */
   static LeaderService createService(SchemaChanger changer) {
-    ComparedTypeRecorder recorder = new ComparedTypeRecorder(changer);
+    ComparedTypeRecorder recorder = new ComparedTypeRecorder(changer, List.of());
     return LeaderService.createPeriodic(
         POLL_INTERVAL_MS,
         () -> recorder.runRound(changer.topology().getMetadata().catalog(), _ -> true));
@@ -40,7 +53,27 @@ final class ComparedTypeRecorder {
   /** Records the types of the tables among {@code stores}, before their attachment replies. */
   static CompletableFuture<?> recordTypes(
       SchemaChanger changer, Catalog catalog, Predicate<StoreName> stores) {
-    return new ComparedTypeRecorder(changer).runRound(catalog, stores);
+    return new ComparedTypeRecorder(changer, List.of()).runRound(catalog, stores);
+  }
+
+  /** Records the labels that {@code addition} needs and {@link EnumLabelLimits} has omitted. */
+  static CompletableFuture<?> recordLabels(SchemaChanger changer, SchemaChange addition) {
+    Catalog catalog = changer.topology().getMetadata().catalog();
+    if (!(addition instanceof SchemaChange.AddIndex add)
+        || !catalog.tables().containsKey(add.table())) {
+      return CompletableFuture.allOf();
+    }
+    List<String> columns =
+        add.columns().stream()
+            .skip(1)
+            .flatMap(name -> catalog.getTable(add.table()).schema().findColumn(name).stream())
+            .filter(column -> column.traits().isComparedAsEnum() && column.traits().labels().isEmpty())
+            .map(Column::name)
+            .toList();
+    return columns.isEmpty()
+        ? CompletableFuture.allOf()
+        : new ComparedTypeRecorder(changer, columns)
+            .runRound(catalog, StoreName.ofTable(add.table())::equals);
   }
 
   private CompletableFuture<?> runRound(Catalog catalog, Predicate<StoreName> stores) {
@@ -60,7 +93,7 @@ final class ComparedTypeRecorder {
   }
 
   private boolean needsInspection(Catalog.Table table) {
-    return inspectedVersions.getOrDefault(table.id(), -1L) != table.attachedVersion()
+    return !new TableState(table).equals(inspectedStates.get(table.id()))
         && table.schema().columns().stream().anyMatch(column -> column.traits().isComparedAsEnum());
   }
 
@@ -70,7 +103,7 @@ final class ComparedTypeRecorder {
         .requireRows("inspect table " + table.schema().name())
         .readComparedTypes(table.schema().name())
         .thenCompose(types -> updateCatalog(table, types))
-        .thenRun(() -> inspectedVersions.put(table.id(), table.attachedVersion()));
+        .thenRun(() -> inspectedStates.put(table.id(), new TableState(table)));
   }
 
   private CompletableFuture<?> updateCatalog(Catalog.Table table, Map<String, SqlTraits> types) {
@@ -85,11 +118,18 @@ final class ComparedTypeRecorder {
   }
 
   /** The labels in {@code types} may be outdated if the table has been attached again since. */
-  private static Catalog addTypes(
+  private Catalog addTypes(
       Catalog catalog, Catalog.Table table, Map<String, SqlTraits> types) {
     Catalog.Table current = catalog.tables().get(table.schema().name());
-    return current == null || current.attachedVersion() > table.attachedVersion()
-        ? catalog
-        : SqlTraits.addComparedTypes(catalog, table.id(), types);
+    if (current == null || current.attachedVersion() > table.attachedVersion()) {
+      return catalog;
+    }
+    Catalog changed =
+        EnumLabelLimits.limitLabels(
+            catalog,
+            SqlTraits.addComparedTypes(catalog, table.id(), types),
+            table.schema().name(),
+            newIndexColumns);
+    return changed.tables().equals(catalog.tables()) ? catalog : changed;
   }
 }

@@ -202,6 +202,7 @@ record SchemaChanger(
   private CompletableFuture<Catalog> addIndex(
       Administration.Change request, SchemaChange addition, List<Feature> features) {
     return requireFeatures(features)
+        .thenCompose(_ -> ComparedTypeRecorder.recordLabels(this, addition))
         .thenCompose(
             _ ->
                 checkUniqueOnOpaqueColumn(addition)

@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.StdErr;
 import org.junitpioneer.jupiter.StdIo;
 
@@ -96,9 +95,6 @@ class AttachedImportTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "stores9-3: an import builds its indexes before the columns have their types",
-      withExceptions = AssertionError.class)
   void indexWhoseRowFitsOnlyWithItsSortKeyIsImported() throws SQLException {
     attachTable(
         "CREATE TABLE t (id int8 PRIMARY KEY, url text, price numeric(38, 18)); INSERT INTO t VALUES (1, repeat('a', 1005), 5)");

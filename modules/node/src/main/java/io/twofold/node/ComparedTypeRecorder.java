@@ -67,7 +67,8 @@ final class ComparedTypeRecorder {
         add.columns().stream()
             .skip(1)
             .flatMap(name -> catalog.getTable(add.table()).schema().findColumn(name).stream())
-            .filter(column -> column.traits().isComparedAsEnum() && column.traits().labels().isEmpty())
+            .filter(
+                column -> column.traits().isComparedAsEnum() && column.traits().labels().isEmpty())
             .map(Column::name)
             .toList();
     return columns.isEmpty()
@@ -118,8 +119,7 @@ final class ComparedTypeRecorder {
   }
 
   /** The labels in {@code types} may be outdated if the table has been attached again since. */
-  private Catalog addTypes(
-      Catalog catalog, Catalog.Table table, Map<String, SqlTraits> types) {
+  private Catalog addTypes(Catalog catalog, Catalog.Table table, Map<String, SqlTraits> types) {
     Catalog.Table current = catalog.tables().get(table.schema().name());
     if (current == null || current.attachedVersion() > table.attachedVersion()) {
       return catalog;

@@ -67,11 +67,19 @@ record ScanRange(byte[] key, byte[] fromKey, byte[] toKey, List<ShardId> shards)
     return unsorted == index
         ? range
         : bindIndex(
-            scan, unsorted, appendValues(unsorted, index.getPrefix(), 0, "key", scan.key()), shards, false);
+            scan,
+            unsorted,
+            appendValues(unsorted, index.getPrefix(), 0, "key", scan.key()),
+            shards,
+            false);
   }
 
   private static ScanRange bindIndex(
-      RowOperationView scan, IndexLayout index, byte[] prefix, List<ShardId> shards, boolean checksLimit) {
+      RowOperationView scan,
+      IndexLayout index,
+      byte[] prefix,
+      List<ShardId> shards,
+      boolean checksLimit) {
     int keyCount = scan.key().size();
     byte[] fromKey = appendValues(index, prefix, keyCount, "from", scan.lowerBound());
     byte[] toKey = appendValues(index, prefix, keyCount, "to", scan.upperBound());

@@ -15,7 +15,9 @@ import io.twofold.node.imports.ExportFeatures;
 import io.twofold.replication.FeatureGate;
 import io.twofold.runtime.Feature;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -69,12 +71,36 @@ record IndexImport(TwofoldClient client, Catalog source, int clusterVersion) {
     if (!Feature.IMPORT_INDEXES.isEnabledAt(clusterVersion)) {
       // No index has a constraint, so clients may use the data meanwhile.
       publication.run();
-      return addIndexes(client::changeSchema);
+      return List.copyOf(addIndexes(client::changeSchema).values());
     }
-    List<String> failures =
+    Map<Definition, String> failures =
         addIndexes(addition -> client.runImportStep(new ImportStep.AddIndex(token, addition)));
     publication.run();
-    return failures;
+    List<String> descriptions = new ArrayList<>();
+    failures.forEach(
+        (definition, failure) -> {
+          if (!tryAddSortedIndex(definition)) {
+            descriptions.add(failure);
+          }
+        });
+    return descriptions;
+  }
+
+  /**
+   * A row may fit its limit only with its sort keys, which need the compared types that the
+   * publication gives the columns. Returns whether the index was added.
+   */
+  private boolean tryAddSortedIndex(Definition definition) {
+    if (definition.index.sortTypes().isEmpty()) {
+      return false;
+    }
+    try {
+      client.await(client.changeSchema(definition.toAddition()));
+      return true;
+    } catch (TwofoldException _) {
+      // The caller reports the failure of the first addition.
+      return false;
+    }
   }
 
   /** Names the indexes that a published import's stores lack. */
@@ -89,9 +115,9 @@ record IndexImport(TwofoldClient client, Catalog source, int clusterVersion) {
     }
   }
 
-  private List<String> addIndexes(Function<SchemaChange, CompletableFuture<?>> sender) {
+  private Map<Definition, String> addIndexes(Function<SchemaChange, CompletableFuture<?>> sender) {
     Catalog target = client.await(client.getCatalog());
-    List<String> failures = new ArrayList<>();
+    Map<Definition, String> failures = new LinkedHashMap<>();
     for (Definition definition : listDefinitions(target)) {
       try {
         if (definition.hasParentIn(target)) {
@@ -106,7 +132,7 @@ record IndexImport(TwofoldClient client, Catalog source, int clusterVersion) {
           // The source cluster had not acknowledged it, and would have undone it too.
           System.err.println("The pending " + failure);
         } else {
-          failures.add(failure);
+          failures.put(definition, failure);
         }
       }
     }

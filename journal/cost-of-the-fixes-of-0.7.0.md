@@ -27,6 +27,17 @@ A second series, against `1d18cef6`, adds the voters' positions in each Commit m
 
 The latencies follow the steal, not the commit. The pair with the least steal has 2 to 3% more CPU time and 5% more network bytes.
 
+A third series, against `f24a0ca8`, adds the other voters to each prepare. Its host was quiet. No check-in failed, and there was no election.
+
+| Rate | Commit | p50, ms | p99, ms | CPU for each commit, µs | Log bytes for each commit | Network bytes for each commit |
+|---|---|---|---|---|---|---|
+| 40,000 | 0.6.0 | 7.6, 7.0, 6.3 | 26.4, 13.5, 12.7 | 241, 226, 222 | 1,680; 1,727; 1,761 | 2,187; 2,244; 2,293 |
+| 40,000 | `f24a0ca8` | 6.9, 6.6, 6.0 | 13.6, 12.8, 11.9 | 226, 223, 219 | 1,864; 1,884; 1,908 | 2,407; 2,435; 2,469 |
+| 300,000 | 0.6.0 | 19.8, 18.2, 18.6 | 69.1, 32.5, 39.4 | 77, 61, 66 | 967; 976; 976 | 1,406; 1,413; 1,414 |
+| 300,000 | `f24a0ca8` | 21.6, 20.2, 20.5 | 39.4, 35.8, 37.6 | 74, 71, 71 | 1,045; 1,055; 1,052 | 1,503; 1,512; 1,509 |
+
+By the medians, all fixes together cost 8 to 9% more log bytes and 7 to 9% more network bytes. At 300,000/s they cost 8% more CPU time and 2 ms at the median; at 40,000/s neither is above the noise.
+
 ## `exclusive`, and the databases
 
 The same method at 40,000/s, against `a41cb914`. The second workload is `checkin` with `--row-store` and `--document-store` from `bin/databases start`. This host was shared, as its steal shows. Every audit passed, and there was no election.

@@ -11,7 +11,9 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A table gets an expiry policy while most clocks have been ahead since the node's start, and the caller sends no correct time. | [`transfer6-10`](bugs/policy-under-a-fast-clock-deleted-fresh-rows.md) | `RecordExpiryTest.rowPolicyDeletesNoFreshRowAfterAStartUnderFastClocks` |
 | A cluster starts on old disks while its archive's store fails. | [`transfer6-11`](bugs/cluster-served-after-its-archive-diverged.md) | `ArchiveTest.clusterOnOldDisksServesNoStaleReadWhileTheStoreIsUnreachable` |
 | Most replicas start on old images, and a lost commit reaches its other voter only after that has answered them. | [`history6-1`](bugs/old-images-were-read-beside-a-shard-that-they-had-not-heard.md) | `LateAnswerTest.oldImagesServeNoHalfTransactionWhoseCommitReachesTheOtherVoterLater` |
+| All nodes start on images from before a node was added, which returns later. | [`last9-1`](bugs/images-of-all-founders-served-beside-a-later-member.md) | `LateAnswerTest.imagesOfAllFoundersStopWhenALaterMemberReturns` |
 | MongoDB returns to a state from before an attachment, a foreign write, a detachment or a split, or a former primary whose timeline the role cannot read starts again. | [Timelines](bugs/former-primary-without-wal-functions-was-used.md), [`transfer6-12`](bugs/state-before-an-attachment-stopped-every-collection.md) | `DeferredWritesTest.stateFromBeforeAnAttachmentStopsNoOtherCollection`. None for the others, where the stop is the safe result |
+| A default whose text cannot be parsed again catches an error at planning. | [`tables9-1`](bugs/planning-of-a-default-refused-valid-inserts.md) | None has been written: it follows from the fix, and was not run |
 | A Java client or command of 0.3.0 or earlier is used. | [Row 1.12](documented-limits.md#1-lost-data-and-wrong-answers) | None: the faults are inside those released clients |
 | An expression replaces a MongoDB `long` past 32 bits with a result that fits 32 bits. | [Types of results](bugs/result-of-large-longs-became-an-int.md) | `MongoAttachmentTest.largeLongThatAnExpressionMakesSmallStaysALong` |
 | A cluster before version 7, or its copy, has a user's type that is no enum. | [Earlier attachments](bugs/earlier-attachment-compared-a-range-as-text.md) | `TextHeldEqualityTest.copiedRangeOfAnEarlierAttachmentIsNotComparedAsText` |
@@ -27,6 +29,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | One transaction writes several hundred thousand documents while other programs take the nodes' cores. | `stress-5` | None: it needs long pauses of the garbage collector, which a test cannot schedule |
 | With `document_participant_placement: coordinator`, a shard deletes 48,000 documents while a transaction that has only read an absent one is open. | [Absent documents](bugs/deletions-failed-a-read-of-an-absent-document.md) | `AbsentDocumentsTest.deletionsFailNoReadOfAnAbsentDocumentAtACoordinator` |
 | A standby is promoted that was disconnected during an attachment, or follows another standby and is not in the URL, or before the attachment has replied. | [Lagging standbys](bugs/attachment-ignored-lagging-standbys.md) | `DetachTableTest.standbyThatLacksAnAttachedTableGetsNoEmptyOne` and `StandbyPromotionTest.standbyThatLacksARecordedAttachmentStopsTheShard` assert the stop, since the lost rows make it the safe result |
+| One table with a constraint is accepted while an unrelated one is stopped. | [`tables9-2`](bugs/bulk-acceptance-awaited-a-later-table.md) | `ReattachedConstraintTest.acceptanceOfOneTableReturnsWhileAnUnrelatedOneIsStopped` |
 | A replay meets a rejected row of a table that is being detached, one that a split has moved, or too many for its memory, or a rule that stops a table's writes. | [`tables7-3`](bugs/replay-stopped-on-a-rejected-row.md) | `RejectedFlushTest.rowThatAPromotedStandbyRejectsDuringADetachmentHoldsBackOnlyItsTable`. It shows only the detachment |
 | Thousands of index lookups a second run on a hundred shards. | [Indexes](indexes.md#the-fan-out) | None: the simulator does not model CPU time, and on real processes the result depends on the machine |
 | All nodes restart under load, or nodes are short of CPU, while thousands of callers retry. | Entries 5, 17, 22 | None: the simulator does not model CPU time, and on real processes the result depends on the machine. `OverloadGoodputTest` models slow participants, and passes |

@@ -103,7 +103,8 @@ record BulkAttacher(SchemaChanger changer, @Nullable ChangeToken token) {
   }
 
   private CompletableFuture<?> attachTable(String name) {
-    return changer.apply(new SchemaChange.AttachTable(name), token);
+    return changer.apply(
+        new SchemaChange.AttachTable(name), token, /* revalidatesConstraints= */ false);
   }
 
   /**

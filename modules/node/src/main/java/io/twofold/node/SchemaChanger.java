@@ -43,6 +43,12 @@ record SchemaChanger(
   private static final long MAX_CLOCK_DISAGREEMENT_MS = 10_000;
 
   CompletableFuture<Catalog> apply(SchemaChange change, @Nullable ChangeToken token) {
+    return apply(change, token, /* revalidatesConstraints= */ true);
+  }
+
+  /** A step of a bulk attachment checks no constraint, since a later table may still be stopped. */
+  CompletableFuture<Catalog> apply(
+      SchemaChange change, @Nullable ChangeToken token, boolean revalidatesConstraints) {
     CompletableFuture<Catalog> result = dispatchChange(change, token);
     Predicate<StoreName> attachedStores =
         switch (change) {
@@ -66,8 +72,10 @@ record SchemaChanger(
                             .thenCompose(_ -> waitForStandbys(active, attachedStores))
                             .thenCompose(
                                 _ ->
-                                    PendingIndexes.revalidateConstraints(
-                                        this, active, attachedStores))));
+                                    revalidatesConstraints
+                                        ? PendingIndexes.revalidateConstraints(
+                                            this, active, attachedStores)
+                                        : CompletableFuture.completedFuture(active))));
   }
 
   private CompletableFuture<?> waitForStandbys(

@@ -57,6 +57,12 @@ final class ObservedWrite {
       ORDER BY p.oid LIMIT 3
       """;
 
+  /**
+   * The errors of a default's text that its stored form need not have: a schema without USAGE, an
+   * ambiguous function and too many arguments. The write raises again one that the default has.
+   */
+  private static final List<String> UNPARSABLE_TEXT_STATES = List.of("42501", "42725", "54023");
+
   private final SqlSession session;
   private final List<String> parameters = new ArrayList<>();
   private boolean mayHaveCaughtError;
@@ -97,9 +103,19 @@ final class ObservedWrite {
       String query =
           "SELECT CASE WHEN num_nulls(%s) > 0 THEN ''::tsvector END WHERE false"
               .formatted(String.join(", ", expressions));
-      var _ =
-          runStatement(
-              "SELECT count(*) FROM pg_catalog.ts_stat(%s)".formatted(SqlSession.quoteText(query)));
+      session.execute("SAVEPOINT twofold_planning");
+      try {
+        var _ =
+            runStatement(
+                "SELECT count(*) FROM pg_catalog.ts_stat(%s)"
+                    .formatted(SqlSession.quoteText(query)));
+      } catch (SQLException e) {
+        if (!UNPARSABLE_TEXT_STATES.contains(String.valueOf(e.getSQLState()))) {
+          throw e;
+        }
+        session.execute("ROLLBACK TO twofold_planning");
+      }
+      session.execute("RELEASE twofold_planning");
     }
   }
 

@@ -12,10 +12,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Twofold's own constraints on tables that are detached, or written by other programs (R168). */
 class ReattachedConstraintTest extends TestServer {
@@ -97,6 +99,33 @@ class ReattachedConstraintTest extends TestServer {
     cluster.commit(new Operation.RowDelete("vehicles", createKey(2)));
     cluster.changeSchema(ATTACH_VEHICLES);
     assertThat(listPendingNames()).isEmpty();
+  }
+
+  @Test
+  void linkedTablesAreAcceptedTogetherWithALaterStoppedOne() {
+    runSql(url, "CREATE TABLE zones (id int PRIMARY KEY)");
+    cluster.waitForChange(new SchemaChange.AttachTable("zones"));
+    runSql(
+        url,
+        "ALTER TABLE depots DISABLE TRIGGER ALL; ALTER TABLE vehicles DISABLE TRIGGER ALL; ALTER TABLE zones DISABLE TRIGGER ALL");
+    cluster.world.runFor(3_000);
+
+    cluster.waitForChange(new SchemaChange.AttachAllTables(true));
+
+    assertThat(listPendingNames()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "tables9-2: the check needs a snapshot, which any stopped table prevents",
+      withExceptions = CompletionException.class)
+  void acceptanceOfOneTableReturnsWhileAnUnrelatedOneIsStopped() {
+    runSql(url, "CREATE TABLE zones (id int PRIMARY KEY)");
+    cluster.waitForChange(new SchemaChange.AttachTable("zones"));
+    runSql(url, "ALTER TABLE vehicles DISABLE TRIGGER ALL; ALTER TABLE zones DISABLE TRIGGER ALL");
+    cluster.world.runFor(3_000);
+
+    assertThat(cluster.waitForChange(ATTACH_VEHICLES).tables()).containsKey("vehicles");
   }
 
   @Test

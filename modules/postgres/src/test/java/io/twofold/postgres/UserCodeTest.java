@@ -117,6 +117,20 @@ class UserCodeTest extends AttachedCluster {
   }
 
   @Test
+  void defaultWhoseTextIsAmbiguousIsComputed() {
+    attachTables(
+        """
+        CREATE FUNCTION get_fee() RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN 3; END';
+        CREATE TABLE defaulted (id int PRIMARY KEY, fee int DEFAULT get_fee());
+        CREATE FUNCTION get_fee(factor int DEFAULT 1) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN 4; END';
+        """);
+
+    cluster.commit(createPut("defaulted", 1));
+
+    assertThat(readRow("defaulted", 1)).containsEntry("fee", Value.of(3));
+  }
+
+  @Test
   void errorThatIsCaughtWhileAStatementIsPlannedIsNotDiscarded() {
     attachTables(
         """

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.Operation;
+import io.twofold.model.Reply;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
@@ -282,6 +283,29 @@ final class LateAnswerTest extends RecoverableCluster {
     List<Long> counts = readOn(runningCoordinator, first, document);
 
     assertAll(() -> assertThat(counts).isNotEqualTo(List.of(0L, 1L)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "last9-1: the images do not know the added node, so they skip no terms",
+      withExceptions = MultipleFailuresError.class)
+  void imagesOfAllFoundersStopWhenALaterMemberReturns() {
+    nodeRoles = Collections.nCopies(3, List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT));
+    startCluster(StoreKind.ROWS);
+    List<Integer> founderIds = List.of(0, 1, 2);
+    List<Host.Image> images = founderIds.stream().map(id -> getHost(id).takeImage()).toList();
+    addNodes(1, nodeRoles.getFirst());
+    commit(first.increment(), second.increment());
+    world.runFor(1_000);
+    getHost(3).machine().crash(CrashMode.POWER_LOSS);
+    rebootOnImages(founderIds, images);
+    world.runFor(5_000);
+    getHost(3).machine().start();
+    world.runFor(5_000);
+
+    Reply reply = call(createOneShot(createId(), SHORT_TIMEOUT_MS, first.read()));
+
+    assertAll(() -> assertThat(reply.results().stream().map(Tally::parseCount)).doesNotContain(0L));
   }
 
   @Test

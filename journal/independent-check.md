@@ -530,7 +530,7 @@ Each removed `@ExpectedToFail` left its assertion or a stricter one, except in `
 | `TextHeldEqualityTest`, two refused lookups | Rightly served now, but the refusal before version 7 lost its only test. `IndexSortTypeTest` has one again. |
 | `ExpiryWorkload`, the excuse until the first read | Looser, as it must be. It excuses no early deletion, and the excused document is written again and must then expire on time. |
 | `LateAnswerTest`, two tests | One no longer read the key in doubt, and now demands that it stays locked. The other's former case is `currentDisksCompleteTheCommitThatOldImagesLeftPrepared`, which demands the whole commit. |
-| `olderStateThatNoReplayCanRepairIsNotServed` | Two cases now demand only that the collection stops. The simulator does not model that stop. |
+| `olderStateThatNoReplayCanRepairIsNotServed` | Two cases demanded only that the collection stops. They are restored, since that fix was undone. |
 | `ImportVisibilityTest`, paused policies | The replacement samples the catalog, and now needs a sample. No test covers [the two intervals](bugs/aborted-import-left-its-expiry-policy.md) that still leave a paused policy. |
 | `ScopeTest`, a trigger's reference | `TriggerScopeTest` checks the leak itself, at version 7. |
 | `RowBinderTest`, a long cursor | It follows the raised limit, and now exceeds it by one byte. |
@@ -544,3 +544,32 @@ Each of 39 mutations disabled one line of a fix, or restored the former one. Sev
 |---|---|---|
 | An export's policy replaces a store's own | That test's export has no policy | `ImportVisibilityTest.importKeepsAStoresOwnPolicyThatDiffersFromTheExports` |
 | A key's dry run ends at its first full transaction | The invalid line is in a later part, which is checked anyway | None yet |
+
+## The third testers of 0.7.0
+
+Three testers took `afd53a87`, and five more the fixes that followed. None wrote any of that code. Each ran real processes on four shared cores, and no recorded history had a violation.
+
+| Tester of | Commit | Recorded and checked | Finds |
+|---|---|---|--:|
+| The core | `afd53a87` | 117,976 transactions under 117 faults, with real power losses; 37,626 events of the Java client under 21 partitions | 3 |
+| The clients and connectors | `afd53a87` | Three histories on both databases under 69 faults; 9,900 requests compared with 0.6.0 | 6 |
+| The operator's tools | `afd53a87` | 18,112 transactions through an upgrade, a rollback and a finalization; the backups and exports of 0.2.0 to 0.6.0; an archive of 1,097 points | 6 |
+| The fixes for the core | `559c7d17`, `87c0e990` | 10,449 transactions on both databases, with nine reboots of all nodes | 3 |
+| The fixes for the stores | From `559c7d17` | About 37,000 commits against a model, with older states of MongoDB | 4 |
+| The fixes for the tools | From `559c7d17` | Scripted checks of about 110 promises | 4 |
+| The fixes for PostgreSQL | From `964901eb` | Attachments and detachments, compared by `pg_dump` | 2 |
+| The remaining promises | `f9ddcd57`, `d95315e3` | 6,206 transactions with eight reboots of all nodes | 1 |
+
+Twelve of the fourteen finds in the last five rows were harm that a fix had done, or a case that it had missed. No tester has tried to break their own fixes, apart from the last history.
+
+Of the 203 promises of 0.6.0 whose breach would be a loss, a wrong answer or a security hole, 198 got a verdict on real processes, often for only some of their clauses. Each broken one is a find.
+Two of the other five concern the data of 0.1.0 and 0.2.0. Three are general: that no request halts a node, that no fixed fault recurs, and that the list of losses is complete.
+
+### Seeds
+
+| Commit | New seeds | Failed | Causes |
+|---|--:|--:|---|
+| `afd53a87` | 6,000 | 5 | [A skipped validation](bugs/insertion-skipped-its-validation.md) in three, [promoted learners](bugs/learners-were-promoted-below-their-floors.md), and [a lowered limit](liveness.md#a-header-that-exceeded-a-lowered-limit) |
+| `35ea7a70` | 6,000 | 0 | |
+| `559c7d17` | 7,000 | 3 | A replay from within a detachment, [a probe's lease](bugs/probe-of-a-stopped-node-held-its-snapshot.md), and [a write under fast clocks](bugs/document-written-under-fast-clocks-expires-late.md) |
+| `f24a0ca8` | 4,000 | 1 | [A split without the checkpoints' volume](bugs/split-without-the-checkpoints-volume-never-ended.md), which is open |

@@ -560,7 +560,7 @@ Three testers took `afd53a87`, and five more the fixes that followed. None wrote
 | The fixes for PostgreSQL | From `964901eb` | Attachments and detachments, compared by `pg_dump` | 2 |
 | The remaining promises | `f9ddcd57`, `d95315e3` | 6,206 transactions with eight reboots of all nodes | 1 |
 
-Twelve of the fourteen finds in the last five rows were harm that a fix had done, or a case that it had missed. No tester has tried to break their own fixes, apart from the last history.
+Thirteen of the fourteen finds in the last five rows were harm that a fix had done, or a case that it had missed. No tester has tried to break their own fixes, apart from the last history.
 
 Of the 203 promises of 0.6.0 whose breach would be a loss, a wrong answer or a security hole, 198 got a verdict on real processes, often for only some of their clauses. Each broken one is a find.
 Two of the other five concern the data of 0.1.0 and 0.2.0. Three are general: that no request halts a node, that no fixed fault recurs, and that the list of losses is complete.

@@ -29,8 +29,8 @@ Unproved suspicions about 0.6.0 and its fixes, and what became of each.
 | A dry run misses an error that is caught at planning | [Fixed](../bugs/error-caught-at-planning-was-not-observed.md) |
 | The literal default of an `interval(0)` counts as computed | [Fixed](../bugs/default-with-a-type-modifier-was-not-recorded.md) |
 | A comment with "exception when" counts as a handler | [Fixed](../bugs/comment-counted-as-a-handler.md) |
-| A `text` column with a nondeterministic collation is compared by its bytes | Not examined |
-| A foreign key that PostgreSQL lists as validated has orphans from a load without triggers | Not examined |
+| A `text` column with a nondeterministic collation is compared by its bytes | No bug: it is a `string`, and those [compare by code point](../../docs/guide/expressions.md). A unique index with that collation is refused. By a run, a check uses the collation, and a change of case is flushed: `OutsideDefinitionTest.textWithANondeterministicCollationIsAString`. |
+| A foreign key that PostgreSQL lists as validated has orphans from a load without triggers | [Fixed](../bugs/validated-foreign-key-had-orphans.md) |
 | A trigger skips a write because `to_regclass` finds no table in a dry run's search path | Not examined |
 | An insert that omits an identity column is ABORTED beside a trigger, and INVALID for a `serial` | Not examined |
 | Dry runs with a trigger are slow among 25,000 relations | Not examined |

@@ -131,8 +131,8 @@ final class AttachmentPlanner {
       Alteration alteration =
           key.toAlteration(
               plan.addIndex(key.table(), key.name(), key.columns(), key.parentTable()));
-      if (!key.isValidated() && plan.getTableNames().contains(other)) {
-        plan.addUnvalidatedKey(key);
+      if (plan.getTableNames().contains(other)) {
+        plan.addForeignKey(key);
       }
       // The other table's unflushed rows may have made the key return as NOT VALID.
       plan.addAlteration(

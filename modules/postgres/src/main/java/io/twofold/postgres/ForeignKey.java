@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param table the child's name, which is qualified only outside the cluster's schema
  * @param relation the qualified name of the table or partition that has the constraint
  * @param columns in the order of the parent's primary key
- * @param isValidated whether PostgreSQL has checked it for every row of {@code table}
  * @param defect why Twofold cannot enforce it, or null
  */
 record ForeignKey(
@@ -25,7 +24,6 @@ record ForeignKey(
     String definition,
     @Nullable String comment,
     boolean canBeSuspended,
-    boolean isValidated,
     @Nullable String defect) {
   private static final String QUERY =
       """
@@ -36,7 +34,6 @@ record ForeignKey(
           ORDER BY array_position(primary_key.numbers, parent_number)),
         pg_get_constraintdef(c.oid), obj_description(c.oid, 'pg_constraint'),
         convalidated AND current_setting('server_version_num')::int >= 180000,
-        convalidated AND child.id = conrelid,
         CASE
           WHEN confdeltype NOT IN ('a', 'r') THEN 'has an ON DELETE action'
           WHEN confmatchtype <> 's' AND cardinality(conkey) > 1 THEN 'is MATCH FULL'
@@ -68,8 +65,7 @@ record ForeignKey(
                 row.getString(7),
                 row.getString(8),
                 row.getBoolean(9),
-                row.getBoolean(10),
-                row.getString(11)),
+                row.getString(10)),
         schemaName);
   }
 

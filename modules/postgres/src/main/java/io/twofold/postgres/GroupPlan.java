@@ -25,8 +25,8 @@ final class GroupPlan {
   /** The objects that a rule has altered or refused. */
   private final Set<String> subjects = new HashSet<>();
 
-  /** The foreign keys among the group's tables that a stored row may violate. */
-  private final List<ForeignKey> unvalidatedKeys = new ArrayList<>();
+  /** The foreign keys among the group's tables. */
+  private final List<ForeignKey> foreignKeys = new ArrayList<>();
 
   GroupPlan(List<String> tableNames) {
     this.tableNames = tableNames;
@@ -44,12 +44,12 @@ final class GroupPlan {
     return indexes;
   }
 
-  List<ForeignKey> getUnvalidatedKeys() {
-    return unvalidatedKeys;
+  List<ForeignKey> getForeignKeys() {
+    return foreignKeys;
   }
 
-  void addUnvalidatedKey(ForeignKey key) {
-    unvalidatedKeys.add(key);
+  void addForeignKey(ForeignKey key) {
+    foreignKeys.add(key);
   }
 
   Set<String> getSubjects() {

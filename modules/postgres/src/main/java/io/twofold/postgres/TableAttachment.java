@@ -95,14 +95,17 @@ final class TableAttachment {
       changes.add(new SchemaChange.CreateTable(schema));
       changes.add(new SchemaChange.AttachTable(name));
     }
-    for (ForeignKey key : plan.getUnvalidatedKeys()) {
+    for (ForeignKey key : plan.getForeignKeys()) {
       requireNoOrphan(key, requireNonNull(schemas.get(key.parentTable())));
     }
     plan.getIndexes().forEach(index -> changes.add(new SchemaChange.AdoptIndex(index)));
     return changes;
   }
 
-  /** Twofold lists an adopted key as valid, and applies that of a partition to its whole table. */
+  /**
+   * Twofold lists an adopted key as valid, and applies that of a partition to its whole table. A
+   * key that PostgreSQL lists as validated can have orphans from a load with disabled triggers.
+   */
   private void requireNoOrphan(ForeignKey key, TableSchema parent) throws SQLException {
     List<String> keyNames =
         Stream.concat(parent.partitionKey().stream(), parent.clusteringKey().stream()).toList();
@@ -129,7 +132,7 @@ final class TableAttachment {
     if (!orphans.isEmpty()) {
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED,
-          "cannot attach table %s: %s is not validated for all its rows, and the value %s references no row of table %s; correct that row, or run %s"
+          "cannot attach table %s: %s is violated, since the value %s references no row of table %s; correct that row, or run %s"
               .formatted(
                   key.table(),
                   key.subject(),

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Operation;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -285,6 +287,10 @@ class OutsideDefinitionTest extends AttachedCluster {
         """
         CREATE TABLE t (id int PRIMARY KEY, parent text) PARTITION BY LIST (id); CREATE TABLE rest PARTITION OF t DEFAULT;
         CREATE TABLE zero PARTITION OF t (FOREIGN KEY (parent) REFERENCES parents) FOR VALUES IN (0); INSERT INTO t VALUES (1, 'b')
+        """,
+        """
+        CREATE TABLE t (id int PRIMARY KEY, parent char(3) REFERENCES parents);
+        SET session_replication_role = replica; INSERT INTO t VALUES (1, 'b'), (2, 'a')
         """
       })
   void foreignKeyThatPostgresHasNotValidatedAttachesOnlyWithoutAnOrphan(String child) {
@@ -295,5 +301,26 @@ class OutsideDefinitionTest extends AttachedCluster {
 
     runSql(url, "UPDATE t SET parent = 'a' WHERE id = 1");
     attachAll();
+  }
+
+  @Test
+  void textWithANondeterministicCollationIsAString() {
+    attachTables(
+        """
+        CREATE COLLATION no_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+        CREATE TABLE t (id int PRIMARY KEY, name text COLLATE no_case CHECK (name <> 'root'));
+        CREATE INDEX ON t (name); INSERT INTO t VALUES (1, 'ann')
+        """);
+
+    assertFails(
+        new Operation.RowCheck(
+            "t", createKey(1), true, Map.of("name", Value.of("ANN")), Map.of(), Map.of()),
+        ErrorCode.CHECK_FAILED,
+        "name");
+    assertFails(createPut("t", 1, "name", "ROOT"), ErrorCode.BOUND_VIOLATED, "t_name_check");
+    cluster.commit(createPut("t", 1, "name", "ANN"));
+    cluster.changeSchema(new SchemaChange.DetachTable("t"));
+
+    assertThat(runSql(url, "SELECT name FROM t")).containsExactly("ANN");
   }
 }

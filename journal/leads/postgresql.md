@@ -31,6 +31,7 @@ Unproved suspicions about 0.6.0 and its fixes, and what became of each.
 | A comment with "exception when" counts as a handler | [Fixed](../bugs/comment-counted-as-a-handler.md) |
 | A `text` column with a nondeterministic collation is compared by its bytes | No bug: it is a `string`, and those [compare by code point](../../docs/guide/expressions.md). A unique index with that collation is refused. By a run, a check uses the collation, and a change of case is flushed: `OutsideDefinitionTest.textWithANondeterministicCollationIsAString`. |
 | A foreign key that PostgreSQL lists as validated has orphans from a load without triggers | [Fixed](../bugs/validated-foreign-key-had-orphans.md) |
-| A trigger skips a write because `to_regclass` finds no table in a dry run's search path | Not examined |
+| A trigger skips a write because `to_regclass` finds no table in a dry run's search path | No bug: the role's own `INSERT` skips it too, and the write aborts if the role's path finds the table. A refusal would also hit a shared trigger in a schema that omits the table on purpose. By a run: `UserCodeTest.writeThatDependsOnToRegclassFollowsTheRolesSearchPath`. |
 | An insert that omits an identity column is ABORTED beside a trigger, and INVALID for a `serial` | Not examined |
 | Dry runs with a trigger are slow among 25,000 relations | Not examined |
+| A dry run plans at most 100 defaults | [Fixed](../bugs/planning-of-a-default-refused-valid-inserts.md) |

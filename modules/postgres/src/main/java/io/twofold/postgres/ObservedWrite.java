@@ -58,10 +58,14 @@ final class ObservedWrite {
       """;
 
   /**
-   * The errors of a default's text that its stored form need not have: a schema without USAGE, an
-   * ambiguous function and too many arguments. The write raises again one that the default has.
+   * Creates the function with which {@link #planDefaults} runs an {@code EXPLAIN}. A pooler's
+   * session keeps it, since PL/pgSQL never frees the compiled form of a dropped function.
    */
-  private static final List<String> UNPARSABLE_TEXT_STATES = List.of("42501", "42725", "54023");
+  static final String CREATE_EXPLAIN_FUNCTION =
+      """
+      CREATE OR REPLACE FUNCTION pg_temp.twofold_explain(text) RETURNS bool LANGUAGE plpgsql
+      AS 'BEGIN EXECUTE ''EXPLAIN '' || $1; RETURN true; END'
+      """;
 
   private final SqlSession session;
   private final List<String> parameters = new ArrayList<>();
@@ -94,28 +98,17 @@ final class ObservedWrite {
 
   /**
    * The planner calls an immutable function with constant arguments before a {@code COPY} has its
-   * report. So {@code ts_stat}, which runs the text of a query, plans {@code expressions} within
-   * one. Precedes {@link #addParameter}.
+   * report. So this plans the stored defaults of {@code quotedColumnNames} within one. Their text
+   * may not parse again. Precedes {@link #addParameter}.
    */
-  void planDefaults(List<String> expressions) throws SQLException {
-    hasDefaultWithUserCode = !expressions.isEmpty();
+  void planDefaults(String copyName, List<String> quotedColumnNames) throws SQLException {
+    hasDefaultWithUserCode = !quotedColumnNames.isEmpty();
     if (hasDefaultWithUserCode) {
-      String query =
-          "SELECT CASE WHEN num_nulls(%s) > 0 THEN ''::tsvector END WHERE false"
-              .formatted(String.join(", ", expressions));
-      session.execute("SAVEPOINT twofold_planning");
-      try {
-        var _ =
-            runStatement(
-                "SELECT count(*) FROM pg_catalog.ts_stat(%s)"
-                    .formatted(SqlSession.quoteText(query)));
-      } catch (SQLException e) {
-        if (!UNPARSABLE_TEXT_STATES.contains(String.valueOf(e.getSQLState()))) {
-          throw e;
-        }
-        session.execute("ROLLBACK TO twofold_planning");
-      }
-      session.execute("RELEASE twofold_planning");
+      String update =
+          "UPDATE %s SET %s = DEFAULT WHERE false"
+              .formatted(copyName, String.join(" = DEFAULT, ", quotedColumnNames));
+      var _ =
+          runStatement("SELECT pg_temp.twofold_explain(%s)".formatted(SqlSession.quoteText(update)));
     }
   }
 

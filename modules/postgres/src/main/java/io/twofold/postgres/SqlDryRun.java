@@ -129,7 +129,7 @@ final class SqlDryRun {
     long startNanos = System.nanoTime();
     RowDryRun.Outcome outcome;
     try {
-      write.planDefaults(copy.listDefaultsWithUserCode(dryRun));
+      copy.planDefaults(dryRun, write);
       outcome =
           toOutcome(rowId == null ? insertNewRow(write) : copy.updateRow(rowId, dryRun, write));
     } catch (SQLException e) {

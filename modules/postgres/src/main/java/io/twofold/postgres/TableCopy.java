@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,9 +60,9 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
           .formatted(ColumnInspector.BASE_TYPE);
 
   /** The OID of a built-in function has at most four digits. That of {@code set_config} is 2078. */
-  private static final String DEFAULTS_WITH_USER_CODE =
+  private static final String COLUMNS_WITH_USER_CODE =
       """
-      SELECT coalesce(pg_get_expr(adbin, adrelid), pg_get_expr(typdefaultbin, 0))
+      SELECT quote_ident(attname)
       FROM pg_attribute JOIN pg_type y ON y.oid = atttypid LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
       WHERE attrelid = ?::regclass AND attname = ANY (?::name[]) AND attgenerated = ''
         AND coalesce(adbin, typdefaultbin)::text ~ 'funcid (\\d{5}|2078 )'
@@ -164,20 +165,24 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
     }
   }
 
-  /**
-   * Returns those defaults of the omitted columns that call a function of the user, or change a
-   * setting.
-   */
-  List<String> listDefaultsWithUserCode(RowDryRun dryRun) throws SQLException {
+  /** Makes {@code write} plan the defaults of the omitted columns that run code of the user. */
+  void planDefaults(RowDryRun dryRun, ObservedWrite write) throws SQLException {
     List<Column> columns = table.getLayout().getValueColumns();
-    String[] names =
-        dryRun.omittedIndexes().stream()
-            .mapToObj(index -> columns.get(index).name())
-            .toArray(String[]::new);
+    write.planDefaults(
+        getCopyName(),
+        listColumnsWithUserCode(dryRun.omittedIndexes().stream().mapToObj(columns::get)));
+  }
+
+  /**
+   * Returns the quoted names of those {@code columns} whose default calls a function of the user,
+   * or changes a setting.
+   */
+  private List<String> listColumnsWithUserCode(Stream<Column> columns) throws SQLException {
+    String[] names = columns.map(Column::name).toArray(String[]::new);
     return names.length == 0
         ? List.of()
         : session.queryStrings(
-            DEFAULTS_WITH_USER_CODE, getCopyName(), session.createArray("text", names));
+            COLUMNS_WITH_USER_CODE, getCopyName(), session.createArray("text", names));
   }
 
   /** Returns the stored row. The write must run no code of the user. */
@@ -297,6 +302,12 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
           "ALTER TABLE %s ENABLE ALWAYS TRIGGER %s".formatted(getCopyName(), trigger.quotedName()));
     }
     session.execute(String.join("; ", statements));
+    Stream<Column> computedColumns =
+        table.getTable().schema().columns().stream()
+            .filter(column -> column.traits().hasComputedDefault());
+    if (!listColumnsWithUserCode(computedColumns).isEmpty()) {
+      session.execute(ObservedWrite.CREATE_EXPLAIN_FUNCTION);
+    }
     session.commitAndChain();
     return !triggers.isEmpty();
   }

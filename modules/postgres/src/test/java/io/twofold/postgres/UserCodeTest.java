@@ -130,6 +130,56 @@ class UserCodeTest extends AttachedCluster {
     assertThat(readRow("defaulted", 1)).containsEntry("fee", Value.of(3));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE FUNCTION get_tariff(factor int DEFAULT 1) RETURNS int LANGUAGE sql AS 'SELECT 4'",
+        """
+        DO 'BEGIN FOR number IN 1..100 LOOP
+          EXECUTE format(''ALTER TABLE t ADD fee_%s int DEFAULT get_fee()'', number); END LOOP; END'
+        """
+      })
+  void errorThatIsCaughtWhileAStoredDefaultIsPlannedIsNotDiscarded(String change) {
+    attachTables(
+        """
+        CREATE FUNCTION get_tariff() RETURNS int LANGUAGE plpgsql IMMUTABLE AS
+          'BEGIN RETURN (SELECT id FROM tariffs); EXCEPTION WHEN undefined_table THEN RETURN 0; END';
+        CREATE FUNCTION get_fee() RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN 3; END';
+        CREATE DOMAIN tariff AS int DEFAULT get_tariff();
+        CREATE TABLE t (id int PRIMARY KEY, "order" int DEFAULT get_tariff(), other tariff);
+        """
+            + change);
+    Value one = Value.of(1);
+
+    for (String given : List.of("order", "other")) {
+      assertFails(
+          new Operation.RowPut("t", createKey(1), Map.of(given, one)),
+          ErrorCode.TYPE_MISMATCH,
+          "catches an error");
+    }
+    cluster.commit(new Operation.RowPut("t", createKey(1), Map.of("order", one, "other", one)));
+  }
+
+  @Test
+  void writeThatDependsOnToRegclassFollowsTheRolesSearchPath() {
+    String sql =
+        "CREATE SCHEMA logs; CREATE TABLE logs.audit (id int);"
+            + TABLE
+            + formatTrigger(
+                "IF to_regclass('audit') NOTNULL THEN INSERT INTO audit VALUES (1); END IF");
+    startCluster(sql);
+    runSql(url, "INSERT INTO t VALUES (0)");
+    assertThat(runSql(url, "TABLE logs.audit")).isEmpty();
+    attachAll();
+    cluster.commit(createPut("t", 1));
+    cluster.close();
+
+    startCluster(sql);
+    runSql(url, "ALTER DATABASE %s SET search_path = public, logs".formatted(getDatabaseName(url)));
+    attachAll();
+    assertFails(createPut("t", 1), ErrorCode.TYPE_MISMATCH, "writes table");
+  }
+
   @Test
   void errorThatIsCaughtWhileAStatementIsPlannedIsNotDiscarded() {
     attachTables(

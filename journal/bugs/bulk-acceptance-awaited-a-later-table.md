@@ -12,4 +12,4 @@
 
 **Cost.** A violation is named after all tables are accepted, and only the first.
 
-**Open.** The acceptance of one table with a constraint still gets UNKNOWN while an unrelated one is stopped. `acceptanceOfOneTableReturnsWhileAnUnrelatedOneIsStopped` is expected to fail. No fix was tried.
+**One table.** Its acceptance got UNKNOWN for the same reason while an unrelated table was stopped. If the check fails and another table is stopped, the command now succeeds. Its constraints stay pending and enforced, and the background check settles them once no table is stopped, or logs their violation. The test is `acceptanceOfOneTableReturnsWhileAnUnrelatedOneIsStopped`.

@@ -117,11 +117,43 @@ record PendingIndexes(
   /**
    * Checks the constraints that an attachment of {@code stores} has made pending, one at a time.
    * Fails with BOUND_VIOLATED at the first that the data violates. A foreign key whose other table
-   * is stopped stays pending until that table's attachment.
+   * is stopped stays pending until that table's attachment. Any other stopped table prevents the
+   * snapshot of a check, and leaves the constraints to the {@link ConstraintService}.
    */
   static CompletableFuture<Catalog> revalidateConstraints(
       SchemaChanger changer, Catalog catalog, Predicate<StoreName> stores) {
-    return revalidateConstraints(changer, catalog, stores, new HashSet<>());
+    return revalidateConstraints(changer, catalog, stores, new HashSet<>())
+        .exceptionallyCompose(
+            failure ->
+                (isUnavailable(failure)
+                        ? hasStoppedTable(changer, catalog, stores.negate())
+                        : CompletableFuture.completedFuture(false))
+                    .thenCompose(
+                        isStopped ->
+                            isStopped
+                                ? changer.fetchCatalog()
+                                : CompletableFuture.failedFuture(failure)));
+  }
+
+  private static boolean isUnavailable(Throwable failure) {
+    return failure.getCause() instanceof TwofoldException cause
+        && cause.getStatus() == Status.RETRY;
+  }
+
+  private static CompletableFuture<Boolean> hasStoppedTable(
+      SchemaChanger changer, Catalog catalog, Predicate<StoreName> stores) {
+    CompletableFuture<Boolean> result = CompletableFuture.completedFuture(false);
+    for (String name : catalog.tables().keySet()) {
+      if (stores.test(StoreName.ofTable(name))) {
+        result =
+            result.thenCompose(
+                isFound ->
+                    isFound
+                        ? CompletableFuture.completedFuture(true)
+                        : changer.externalStores().isChanged(Role.ROW, catalog, name));
+      }
+    }
+    return result;
   }
 
   private static CompletableFuture<Catalog> revalidateConstraints(

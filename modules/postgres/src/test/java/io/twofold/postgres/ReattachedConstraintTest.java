@@ -12,12 +12,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Twofold's own constraints on tables that are detached, or written by other programs (R168). */
 class ReattachedConstraintTest extends TestServer {
@@ -116,16 +114,21 @@ class ReattachedConstraintTest extends TestServer {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "tables9-2: the check needs a snapshot, which any stopped table prevents",
-      withExceptions = CompletionException.class)
   void acceptanceOfOneTableReturnsWhileAnUnrelatedOneIsStopped() {
     runSql(url, "CREATE TABLE zones (id int PRIMARY KEY)");
     cluster.waitForChange(new SchemaChange.AttachTable("zones"));
     runSql(url, "ALTER TABLE vehicles DISABLE TRIGGER ALL; ALTER TABLE zones DISABLE TRIGGER ALL");
+    runSql(url, "INSERT INTO vehicles VALUES (2, 7, 1)");
     cluster.world.runFor(3_000);
 
     assertThat(cluster.waitForChange(ATTACH_VEHICLES).tables()).containsKey("vehicles");
+    assertThat(listPendingNames()).containsExactlyInAnyOrder("by_plate", "by_depot");
+    assertThat(cluster.execute(List.of(DELETE_DEPOT)).error().code())
+        .isEqualTo(ErrorCode.CHECK_FAILED);
+
+    cluster.waitForChange(new SchemaChange.AttachTable("zones"));
+    cluster.world.runFor(12_000);
+    assertThat(listPendingNames()).containsExactly("by_plate");
   }
 
   @Test

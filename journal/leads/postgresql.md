@@ -35,3 +35,5 @@ Unproved suspicions about 0.6.0 and its fixes, and what became of each.
 | An insert that omits an identity column is ABORTED beside a trigger, and INVALID for a `serial` | Not examined |
 | Dry runs with a trigger are slow among 25,000 relations | Not examined |
 | A dry run plans at most 100 defaults | [Fixed](../bugs/planning-of-a-default-refused-valid-inserts.md) |
+| A partitioned table's unique constraint returns without its `fillfactor` | [Fixed](../bugs/partitioned-index-returned-without-its-properties.md) |
+| A partition's `CLUSTER ON` and the comments on its index do not return | [Fixed](../bugs/partitioned-index-returned-without-its-properties.md) |

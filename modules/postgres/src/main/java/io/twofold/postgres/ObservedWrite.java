@@ -108,7 +108,8 @@ final class ObservedWrite {
           "UPDATE %s SET %s = DEFAULT WHERE false"
               .formatted(copyName, String.join(" = DEFAULT, ", quotedColumnNames));
       var _ =
-          runStatement("SELECT pg_temp.twofold_explain(%s)".formatted(SqlSession.quoteText(update)));
+          runStatement(
+              "SELECT pg_temp.twofold_explain(%s)".formatted(SqlSession.quoteText(update)));
     }
   }
 

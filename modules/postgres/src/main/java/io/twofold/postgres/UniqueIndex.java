@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * A unique index or constraint that lacks a column of the primary key. It becomes a plain index,
  * because the flushes of two shards would both fail on a swap of values.
  *
- * @param constraintDefinition null for an index without a constraint
+ * @param constraintDefinition null for an index without a constraint. It has the options of a
+ *     partitioned index, which {@code ALTER INDEX} cannot set.
  * @param propertiesSql the statements that restore what the definitions omit, each after a
  *     semicolon
  * @param defect why Twofold cannot enforce it, or null
@@ -27,20 +28,28 @@ record UniqueIndex(
     String storageSql) {
   /**
    * Selects the statements that give {@code i} and its partitions their options, tablespaces and
-   * chosen names. Each is skipped if its partition or tablespace is gone, or its name is taken.
+   * chosen names, and the partitions their clustering and comments. Each is skipped if its
+   * partition, tablespace or constraint is gone, or its name is taken. In a {@code template},
+   * argument 1 is the index's qualified name, 2 its name, 3 its table, and 4 the {@code operand}.
    */
   private static final String STORAGE_SQL =
       """
       SELECT concat(string_agg('; DO ' || quote_literal(format(
-        'BEGIN EXECUTE %L || (SELECT indexrelid::regclass FROM pg_index WHERE indrelid = to_regclass(%L)'
-          || ' AND to_regclass(%L) IN (indexrelid, pg_partition_root(indexrelid))) || %L;'
+        'BEGIN EXECUTE (SELECT format(%L, indexrelid::regclass, relname, indrelid::regclass, %L::text)'
+          || ' FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = to_regclass(%L)'
+          || ' AND to_regclass(%L) IN (indexrelid, pg_partition_root(indexrelid)));'
           || ' EXCEPTION WHEN syntax_error_or_access_rule_violation OR null_value_not_allowed THEN NULL; END',
-        'ALTER INDEX ', x.indrelid::regclass, i.oid::regclass, action)), '' ORDER BY part.oid, action))
-      FROM pg_class part JOIN pg_index x ON x.indexrelid = part.oid, unnest(ARRAY[
-        CASE part.relkind WHEN 'i' THEN ' SET (' || array_to_string(part.reloptions, ', ') || ')' END,
-        (SELECT ' SET TABLESPACE ' || quote_ident(spcname) FROM pg_tablespace WHERE oid = part.reltablespace),
-        CASE WHEN part.relispartition AND part.relname !~ '_(idx|key)\\d*$' THEN ' RENAME TO ' || quote_ident(part.relname) END]) action
-      WHERE part.oid IN (SELECT i.oid UNION SELECT inhrelid FROM pg_inherits WHERE inhparent = i.oid) AND action NOTNULL
+        template, operand, x.indrelid::regclass, i.oid::regclass)), '' ORDER BY part.oid, template))
+      FROM pg_class part JOIN pg_index x ON x.indexrelid = part.oid, LATERAL (VALUES
+        ('ALTER INDEX %1$s SET (%4$s)', array_to_string(part.reloptions, ', '), part.relkind = 'i'),
+        ('ALTER INDEX %1$s SET TABLESPACE %4$I', (SELECT spcname::text FROM pg_tablespace WHERE oid = part.reltablespace), true),
+        ('ALTER INDEX %1$s RENAME TO %4$I', part.relname::text, part.relispartition AND part.relname !~ '_(idx|key)\\d*$'),
+        ('ALTER TABLE %3$s CLUSTER ON %2$I', '', part.relispartition AND x.indisclustered),
+        ('COMMENT ON INDEX %1$s IS %4$L', obj_description(part.oid, 'pg_class'), part.relispartition),
+        ('COMMENT ON CONSTRAINT %2$I ON %3$s IS %4$L',
+          (SELECT obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE conindid = part.oid AND contype = 'u'), part.relispartition)
+        ) actions(template, operand, is_needed)
+      WHERE part.oid IN (SELECT i.oid UNION SELECT inhrelid FROM pg_inherits WHERE inhparent = i.oid) AND is_needed AND operand NOTNULL
       """;
 
   private static final String QUERY =
@@ -49,7 +58,9 @@ record UniqueIndex(
           SELECT i.relname, quote_ident(i.relname), indexrelid::regclass::text, indrelid::regclass::text,
             ARRAY(SELECT attname::text FROM unnest((indkey::int2[])[0:indnkeyatts - 1]) WITH ORDINALITY k(number, ordinal)
               JOIN pg_attribute ON attrelid = indrelid AND attnum = number ORDER BY ordinal),
-            pg_get_indexdef(indexrelid), pg_get_constraintdef(c.oid),
+            pg_get_indexdef(indexrelid),
+            regexp_replace(pg_get_constraintdef(c.oid), '(?=(?: DEFERRABLE)?(?: INITIALLY DEFERRED)?$)',
+              CASE i.relkind WHEN 'I' THEN coalesce(' WITH (' || array_to_string(i.reloptions, ', ') || ')', '') ELSE '' END),
             concat(
               CASE WHEN indisclustered THEN '; ALTER TABLE ' || indrelid::regclass || ' CLUSTER ON ' || quote_ident(i.relname) END,
               '; COMMENT ON INDEX ' || indexrelid::regclass || ' IS ' || quote_literal(obj_description(indexrelid, 'pg_class')),

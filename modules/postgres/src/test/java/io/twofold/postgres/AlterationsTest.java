@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Attachments that run DDL, and the detachments that revert it, as a role that is no superuser. */
 class AlterationsTest extends TestServer {
@@ -141,6 +143,32 @@ class AlterationsTest extends TestServer {
     cluster.changeSchema(new SchemaChange.DetachTable("events"));
 
     assertThat(runSql(url, properties)).isEqualTo(original);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "DEFERRABLE", "DEFERRABLE INITIALLY DEFERRED"})
+  void partitionedConstraintReturnsWithItsOptionsAndThoseOfItsPartitions(String timing) {
+    runSql(
+        url,
+        """
+        CREATE TABLE events (id int, day int, code int, PRIMARY KEY (id, day),
+          CONSTRAINT codes UNIQUE (code, day) INCLUDE (id) WITH (fillfactor = 60) %s) PARTITION BY RANGE (day);
+        CREATE TABLE events_1 PARTITION OF events DEFAULT;
+        ALTER INDEX events_1_code_day_id_key RENAME TO "codes, 100%%"; ALTER TABLE events_1 CLUSTER ON "codes, 100%%";
+        COMMENT ON INDEX "codes, 100%%" IS 'it''s 100%%'; COMMENT ON CONSTRAINT "codes, 100%%" ON events_1 IS 'a\\b'
+        """
+            .formatted(timing));
+    String properties =
+        """
+        SELECT concat(relname, reloptions, indisclustered, pg_get_constraintdef(c.oid), obj_description(i.oid, 'pg_class'), obj_description(c.oid, 'pg_constraint'))
+        FROM pg_constraint c JOIN pg_index ON indexrelid = conindid JOIN pg_class i ON i.oid = conindid WHERE relname LIKE 'codes%' ORDER BY 1
+        """;
+    List<String> original = runSql(url, properties);
+
+    cluster.changeSchema(new SchemaChange.AlterAndAttachTables(List.of("events")));
+    cluster.changeSchema(new SchemaChange.DetachTable("events"));
+
+    assertThat(runSql(url, properties)).hasSize(2).isEqualTo(original);
   }
 
   @Test

@@ -17,7 +17,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | An expression replaces a MongoDB `long` past 32 bits with a result that fits 32 bits. | [Types of results](bugs/result-of-large-longs-became-an-int.md) | `MongoAttachmentTest.largeLongThatAnExpressionMakesSmallStaysALong` |
 | A cluster before version 7, or its copy, has a user's type that is no enum. | [Earlier attachments](bugs/earlier-attachment-compared-a-range-as-text.md) | `TextHeldEqualityTest.copiedRangeOfAnEarlierAttachmentIsNotComparedAsText` |
 | A column's name is reused after its rename has left the catalog, and so is an id. | [`tools9-1`](bugs/reused-name-matched-an-imported-outcome.md) | None: it was found by reading, and the former name is stored nowhere |
-| An index has a type without a sort key after a lookup's `key`. | [`transfer6-18`](bugs/lookup-ordered-a-later-number-as-text.md) | `IndexSortTypeTest.lookupOrdersALaterArrayByItsValue` |
+| An index has a type without a sort key after a lookup's `key`. | [`transfer6-18`](bugs/lookup-ordered-a-later-array-as-text.md) | `IndexSortTypeTest.lookupOrdersALaterJsonbByItsValue` |
 
 ## Other issues
 

@@ -17,4 +17,4 @@ Fingerprints still have the key as it was spelled.
 
 **Cost.** The finalization and an import's publication rebuild such indexes in place: meanwhile their lookups and uniqueness checks get RETRY, and their earlier cursors become INVALID. An entry has a number twice. Until the finalization the order is that of 0.6.0.
 
-**Limits.** Other types are still ordered by their text, and so is an enum with over 4 KiB of labels, or in the copy of a backup from before cluster version 7. That of `jsonb`, `citext` and arrays of text depends on a collation of the server.
+**Limits.** [Arrays and ranges followed](lookup-ordered-a-later-array-as-text.md). Other types are still ordered by their text, and so is an enum with over 4 KiB of labels, or in the copy of a backup from before cluster version 7.

@@ -4,6 +4,8 @@ import io.twofold.model.TableIndexes.Index;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -18,6 +20,22 @@ public final class IndexSortTypes {
   public static final String INTERVAL = "interval";
   public static final String INET = "inet";
 
+  /** The sort type of a container is one of these, and that of its elements. */
+  public static final String ARRAY_OF = "array of ";
+
+  public static final String RANGE_OF = "range of ";
+  public static final String MULTIRANGE_OF = "multirange of ";
+
+  /** These occur only as the sort types of elements. {@link #TIMESTAMP} includes dates. */
+  public static final String INTEGER = "integer";
+
+  public static final String TIMESTAMP = "timestamp";
+  public static final String TEXT = "text";
+
+  private static final String ARRAY_SUFFIX = "[]";
+  private static final Pattern RANGE_TYPE =
+      Pattern.compile("(int[48]|num|date|ts|tstz)(multi)?range");
+
   /** The sort type of an enum is this and its labels, with {@link #LABEL_SEPARATOR} before each. */
   private static final String ENUM = "enum";
 
@@ -29,6 +47,18 @@ public final class IndexSortTypes {
   /** Returns the labels in the sort type of an enum, or an empty list for any other. */
   public static List<String> listLabels(String sortType) {
     return Stream.of(sortType.split(LABEL_SEPARATOR, -1)).skip(1).toList();
+  }
+
+  /** Returns whether {@code sortType} is that of an array, a range or a multirange. */
+  public static boolean isContainer(String sortType) {
+    return Stream.of(ARRAY_OF, RANGE_OF, MULTIRANGE_OF).anyMatch(sortType::startsWith);
+  }
+
+  /** Returns whether the equal containers of {@code sortType} may differ in trailing zeros. */
+  public static boolean hasNumericElements(String sortType) {
+    return isContainer(sortType)
+        && !sortType.contains(LABEL_SEPARATOR)
+        && sortType.endsWith(NUMERIC);
   }
 
   /** Returns {@code catalog} if no index changes, and otherwise {@code newVersion} of it. */
@@ -66,23 +96,70 @@ public final class IndexSortTypes {
                 name ->
                     getSortType(
                         schema.getColumn(name).traits(), name.equals(index.columns().get(0))))
+            // Only release 0.6.0 added such an index, and its check compares the text.
+            .map(type -> index.isUnique() && hasNumericElements(type) ? NONE : type)
             .toList();
     return index.parentTable() != null || sortTypes.stream().allMatch(NONE::equals)
         ? List.of()
         : sortTypes;
   }
 
-  /** An enum in the first column orders no lookup by a key, so it causes no rebuild. */
+  /**
+   * A first column orders no lookup by a key, so an enum or a container there causes no rebuild.
+   */
   private static String getSortType(SqlTraits traits, boolean isFirstColumn) {
-    if (!traits.labels().isEmpty() && !isFirstColumn) {
-      return ENUM + LABEL_SEPARATOR + String.join(LABEL_SEPARATOR, traits.labels());
-    }
     String type = traits.getComparedType();
+    boolean isArray = type.endsWith(ARRAY_SUFFIX);
+    if (!isFirstColumn) {
+      String element = isArray ? type.substring(0, type.length() - ARRAY_SUFFIX.length()) : type;
+      String sortType =
+          !traits.labels().isEmpty()
+              ? ENUM + LABEL_SEPARATOR + String.join(LABEL_SEPARATOR, traits.labels())
+              : isArray ? getElementSortType(element) : getRangeSortType(type);
+      if (!sortType.equals(NONE)) {
+        return isArray ? ARRAY_OF + sortType : sortType;
+      }
+    }
     return switch (type) {
       case "numeric", "oid" -> NUMERIC;
       case "interval" -> INTERVAL;
       case "inet", "pg_catalog.inet", "cidr" -> INET;
       default -> type.startsWith("numeric(") ? NUMERIC : NONE;
     };
+  }
+
+  /** Strings are ordered by code point, as in a column of their own. */
+  private static String getElementSortType(String type) {
+    return switch (type) {
+      case "smallint", "integer", "bigint", "oid" -> INTEGER;
+      case "numeric" -> NUMERIC;
+      case "date", "timestamp without time zone", "timestamp with time zone" -> TIMESTAMP;
+      case "text",
+          "character varying",
+          "name",
+          "boolean",
+          "uuid",
+          "bytea",
+          "\"bit\"",
+          "bit varying",
+          "time without time zone",
+          "macaddr",
+          "macaddr8" ->
+          TEXT;
+      default -> getRangeSortType(type);
+    };
+  }
+
+  private static String getRangeSortType(String type) {
+    Matcher range = RANGE_TYPE.matcher(type);
+    if (!range.matches()) {
+      return NONE;
+    }
+    return (range.group(2) == null ? RANGE_OF : MULTIRANGE_OF)
+        + switch (range.group(1)) {
+          case "int4", "int8" -> INTEGER;
+          case "num" -> NUMERIC;
+          default -> TIMESTAMP;
+        };
   }
 }

@@ -22,7 +22,8 @@ import java.util.stream.Stream;
  * @param comparedType empty unless {@code type} does not tell how values compare: a {@code numeric}
  *     with its modifier, a user's type that is no enum without its schema, or that of a copy's
  *     source
- * @param labels those of an enum in their order, or empty if they are not recorded
+ * @param labels those of an enum or an array of it in their order, or empty if they are not
+ *     recorded
  */
 public record SqlTraits(
     String type,

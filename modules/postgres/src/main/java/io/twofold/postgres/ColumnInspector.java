@@ -40,7 +40,8 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
         coalesce(pg_get_expr(adbin, adrelid), (SELECT pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE oid = atttypid)),
         attgenerated <> '',
         EXISTS (SELECT FROM pg_type y JOIN pg_type e ON e.oid IN (y.oid, y.typelem) WHERE y.oid = base.id AND e.typtype = 'e'),
-        (SELECT array_agg(enumlabel::text ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = base.id
+        (SELECT array_agg(enumlabel::text ORDER BY enumsortorder) FROM pg_enum
+          WHERE enumtypid IN (base.id, (SELECT typelem FROM pg_type WHERE oid = base.id))
           HAVING sum(octet_length(enumlabel::text) + 2) <= %d)
       FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum),
         LATERAL %s base

@@ -120,6 +120,17 @@ class IndexSortTypeTest extends AttachedCluster {
   @ExpectedToFail(
       value = "transfer6-18: an entry holds the text of a type without a sort key",
       withExceptions = MultipleFailuresError.class)
+  void lookupOrdersALaterJsonbByItsValue() {
+    attachTables(
+        "CREATE TABLE t (id int PRIMARY KEY, owner text, size jsonb); INSERT INTO t VALUES (1, 'x', '9'), (2, 'x', '10')");
+    cluster.changeSchema(new SchemaChange.AddIndex("t", "by_owner", List.of("owner", "size")));
+
+    List<Long> ids = listIds("t", "by_owner", OWNER, false);
+
+    assertAll(() -> assertThat(ids).containsExactly(1L, 2L));
+  }
+
+  @Test
   void lookupOrdersALaterArrayByItsValue() {
     attachTables(
         "CREATE TABLE t (id int PRIMARY KEY, owner text, sizes int[]); INSERT INTO t VALUES (1, 'x', '{9}'), (2, 'x', '{10}')");
@@ -151,6 +162,61 @@ class IndexSortTypeTest extends AttachedCluster {
     cluster.commit(new Operation.RowDelete("t", createKey(6)));
     assertOrderedByValue();
     assertThat(listIds("t", "by_state", OWNER, false)).containsExactly(4L, 2L, 1L, 3L);
+  }
+
+  @Test
+  void finalizationKeepsTheEntriesAndTheEqualityOfLargeArrays(@TempDir Path directory)
+      throws IOException {
+    // With the framing of the values and the owner, each array has the limit's size.
+    String sizes = "{" + "1,".repeat(507) + "9}";
+    String laterSizes = "{" + "1,".repeat(506) + "100}";
+    startCluster(
+        "CREATE TABLE t (id int PRIMARY KEY, owner text, sizes int[]); INSERT INTO t VALUES (1, 'x', '%s'), (2, 'x', '%s'), (3, 'x', '{10}'), (4, 'x', '{9}')"
+            .formatted(sizes, laterSizes));
+    restartHosts(VERSION - 1);
+    attachAll();
+    cluster.changeSchema(
+        SchemaChange.AddIndex.ofUnique("t", "by_owner", List.of("owner", "sizes")));
+    assertFails(createSizes(5, sizes.replace("9", "10")), ErrorCode.TOO_LARGE, "by_owner");
+    restartHosts(VERSION);
+
+    cluster.cluster.waitFor(
+        "the upgrade ends", cluster.getService().changeCluster(new ClusterChange.Finalize()));
+    cluster.world.runFor(3_000);
+
+    Runnable assertIndex =
+        () -> {
+          assertThat(listIds("t", "by_owner", OWNER, false)).containsExactly(1L, 2L, 4L, 3L);
+          assertThat(listIds("t", "by_owner", OWNER, true)).containsExactly(3L, 4L, 2L, 1L);
+          assertThat(
+                  listIds(
+                      "t",
+                      "by_owner",
+                      Map.of("owner", Value.of("x"), "sizes", Value.of(sizes)),
+                      false))
+              .containsExactly(1L);
+          assertFails(createSizes(5, sizes), ErrorCode.ALREADY_EXISTS, "by_owner");
+          assertFails(createSizes(5, sizes.replace("9", "10")), ErrorCode.TOO_LARGE, "by_owner");
+        };
+    assertIndex.run();
+    restoreBackup(directory);
+    assertIndex.run();
+  }
+
+  @Test
+  void arrayOfAnEnumHasTheOrderOfItsChangedLabels() {
+    attachTables(
+        "CREATE TYPE state AS ENUM ('open', 'closed'); CREATE TABLE t (id int PRIMARY KEY, owner text, state state[]); INSERT INTO t VALUES (1, 'x', '{closed}'), (2, 'x', '{open}')");
+    cluster.changeSchema(new SchemaChange.AddIndex("t", "by_state", STATE_COLUMNS));
+
+    runSql(url, "ALTER TYPE state ADD VALUE 'sent' BEFORE 'closed'");
+    cluster.world.runFor(1_000);
+    cluster.waitForChange(new SchemaChange.AttachTable("t"));
+    cluster.commit(createState(3, "{sent}"));
+    // Waits for the rebuild, during which lookups get RETRY.
+    cluster.waitForChange(new SchemaChange.AddIndex("t", "by_state", STATE_COLUMNS));
+
+    assertThat(listIds("t", "by_state", OWNER, false)).containsExactly(2L, 3L, 1L);
   }
 
   @Test
@@ -229,6 +295,11 @@ class IndexSortTypeTest extends AttachedCluster {
   private static Operation createBill(int id, String owner, String total) {
     return new Operation.RowPut(
         "t", createKey(id), Map.of("owner", Value.of(owner), "total", Value.of(total)));
+  }
+
+  private static Operation createSizes(int id, String sizes) {
+    return new Operation.RowPut(
+        "t", createKey(id), Map.of("owner", Value.of("x"), "sizes", Value.of(sizes)));
   }
 
   private static Operation createState(int id, String state) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * What an index entry stores for a value that is held as text. Equal values have equal keys. Both
  * fields are a stored format.
  *
- * @param order ASCII text whose order is PostgreSQL's order of the values
+ * @param order text whose order by code point is PostgreSQL's order of the values
  * @param text what messages print, and what counts toward the limit of the indexed values. It is
  *     never longer than the stored text.
  */
@@ -26,7 +26,7 @@ public record SortKey(String order, String text) {
   private static final String NAN = "5";
 
   /** The order of text that is no value of its type, which follows all values. */
-  private static final String MALFORMED = "9";
+  static final String MALFORMED = "9";
 
   /** Above the digits and the point, so that -1.5 precedes -1. */
   private static final char NEGATIVE_TERMINATOR = '~';
@@ -47,7 +47,10 @@ public record SortKey(String order, String text) {
       case IndexSortTypes.NUMERIC -> SortKey::encodeNumber;
       case IndexSortTypes.INTERVAL -> SortKey::encodeInterval;
       case IndexSortTypes.INET -> SortKey::encodeAddress;
-      default -> createLabelEncoder(IndexSortTypes.listLabels(sortType));
+      default ->
+          IndexSortTypes.isContainer(sortType)
+              ? ContainerOrder.createEncoder(sortType)
+              : createLabelEncoder(IndexSortTypes.listLabels(sortType));
     };
   }
 
@@ -74,7 +77,7 @@ public record SortKey(String order, String text) {
     return number == null ? new SortKey(MALFORMED, text) : new SortKey(number.order, "");
   }
 
-  private static String formatNumberOrder(String shortest) {
+  static String formatNumberOrder(String shortest) {
     return switch (shortest) {
       case "-Infinity" -> NEGATIVE_INFINITY;
       case "Infinity" -> INFINITY;
@@ -86,11 +89,14 @@ public record SortKey(String order, String text) {
     };
   }
 
-  /** Prepends the count of the integer's digits, and the count of that count's digits. */
+  /**
+   * Prepends the count of the integer's digits. A count above 9 follows a colon, which is above the
+   * digits, and the count of its own digits.
+   */
   private static String formatMagnitude(String number) {
     int pointIndex = number.indexOf('.');
     String digitCount = Integer.toString(pointIndex < 0 ? number.length() : pointIndex);
-    return digitCount.length() + digitCount + number;
+    return (digitCount.length() == 1 ? "" : ":" + digitCount.length()) + digitCount + number;
   }
 
   private static String complementDigits(String magnitude) {

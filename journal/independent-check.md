@@ -572,4 +572,4 @@ Two of the other five concern the data of 0.1.0 and 0.2.0. Three are general: th
 | `afd53a87` | 6,000 | 5 | [A skipped validation](bugs/insertion-skipped-its-validation.md) in three, [promoted learners](bugs/learners-were-promoted-below-their-floors.md), and [a lowered limit](liveness.md#a-header-that-exceeded-a-lowered-limit) |
 | `35ea7a70` | 6,000 | 0 | |
 | `559c7d17` | 7,000 | 3 | A replay from within a detachment, [a probe's lease](bugs/probe-of-a-stopped-node-held-its-snapshot.md), and [a write under fast clocks](bugs/document-written-under-fast-clocks-expires-late.md) |
-| `f24a0ca8` | 4,000 | 1 | [A split without the checkpoints' volume](bugs/split-without-the-checkpoints-volume-never-ended.md), which is open |
+| `f24a0ca8` | 4,000 | 1 | [A split that a restart stalled](bugs/restart-stalled-the-split-of-an-only-replica.md), which is fixed |

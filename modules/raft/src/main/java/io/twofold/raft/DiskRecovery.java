@@ -127,7 +127,8 @@ final class DiskRecovery {
       return;
     }
     tickCount++;
-    if (isAwaitingRollbackCheck) {
+    // An only voter gets no reply, and learns that its group is new from the metadata (R21).
+    if (isAwaitingRollbackCheck || (state.isEmpty() && answers.findOtherVoters().isEmpty())) {
       evaluateAnswers();
     }
     checkFloor();

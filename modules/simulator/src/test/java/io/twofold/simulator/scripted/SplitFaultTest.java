@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Splits under the faults and the other changes that can meet them. */
 final class SplitFaultTest extends SplittableCluster {
   static final String SNAPSHOT_COUNTER = "twofold.raft.snapshots.installed";
+  private static final String PROBE_COUNTER = "twofold.raft.starts.probed";
 
   @ParameterizedTest
   @CsvSource({
@@ -40,6 +41,24 @@ final class SplitFaultTest extends SplittableCluster {
     runUntilSeal(parent);
     world.runFor(delayMs);
     cluster.hosts().forEach(host -> host.machine().restart(CrashMode.POWER_LOSS));
+
+    assertSplitKeepsCounts();
+  }
+
+  /** R21. The log has the child but not its probe, so it starts before the metadata is current. */
+  @ParameterizedTest
+  @CsvSource({"1, COORDINATOR", "1, ROW", "1, DOCUMENT", "3, ROW"})
+  void splitResumesAfterACrashDuringTheCreationOfTheChild(int replicaCount, Role role) {
+    replicationFactor = replicaCount;
+    nodeRoles = Collections.nCopies(Math.max(2, replicaCount), ALL_ROLES);
+    startWithCounts();
+    // The log then stores the replica's creation before the result of its probe.
+    cluster.hosts().forEach(host -> host.machine().setMaxWorkerDelayMs(0));
+    long probeCount = world.getCounter(PROBE_COUNTER);
+    ClusterChange split = new ClusterChange.SplitShard(ShardId.of(role, 0));
+    var _ = getGateway().node().cluster().changeCluster(split);
+    world.runUntil("the child starts", 5_000, () -> world.getCounter(PROBE_COUNTER) > probeCount);
+    cluster.hosts().forEach(host -> host.machine().restart(CrashMode.PROCESS_KILL));
 
     assertSplitKeepsCounts();
   }

@@ -138,20 +138,29 @@ record BulkAttacher(SchemaChanger changer, @Nullable ChangeToken token) {
       sequence = sequence.thenCompose(_ -> runStep(step, refusals));
     }
     return sequence.thenCompose(
-        _ -> {
-          if (!refusals.isEmpty()) {
-            throw TwofoldException.invalid(
-                ErrorCode.MALFORMED,
-                "%d of %d tables are attached; %s"
-                    .formatted(
-                        countTables(steps) - countTables(refusals.keySet()),
-                        countTables(steps),
-                        refusals.values().stream()
-                            .limit(MAX_LISTED_REFUSAL_COUNT)
-                            .collect(Collectors.joining("; "))));
-          }
-          return changer.fetchCatalog();
-        });
+        _ -> refusals.isEmpty() ? changer.fetchCatalog() : reportRefusals(steps, refusals));
+  }
+
+  /** Fails with INVALID once the standbys have the tables that the message counts as attached. */
+  private CompletableFuture<Catalog> reportRefusals(List<Step> steps, Map<Step, String> refusals) {
+    int attachedCount = countTables(steps) - countTables(refusals.keySet());
+    TwofoldException refusal =
+        TwofoldException.invalid(
+            ErrorCode.MALFORMED,
+            "%d of %d tables are attached; %s"
+                .formatted(
+                    attachedCount,
+                    countTables(steps),
+                    refusals.values().stream()
+                        .limit(MAX_LISTED_REFUSAL_COUNT)
+                        .collect(Collectors.joining("; "))));
+    CompletableFuture<?> replication =
+        attachedCount == 0
+            ? CompletableFuture.allOf()
+            : RecordedChanges.finishChange(
+                changer.externalStores().requireRows("attach tables"),
+                rows -> rows.waitForStandbys().thenAccept(_ -> {}));
+    return replication.thenCompose(_ -> CompletableFuture.failedFuture(refusal));
   }
 
   private static CompletableFuture<Boolean> runStep(Step step, Map<Step, String> refusals) {

@@ -13,6 +13,7 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -97,6 +98,21 @@ class AlterationsTest extends TestServer {
                     new SchemaChange.AlterAndAttachTables(List.of("depots", "drivers"))))
         .hasMessageContainingAll("0 of 2 tables", "links it to table shifts");
     assertThat(runSql(url, DEFINITIONS)).isEqualTo(originalDefinitions);
+  }
+
+  @Test
+  void attachmentThatRefusesAnotherTableAwaitsTheStandbys() {
+    runSql(url, "ALTER TABLE notes ADD title int UNIQUE; CREATE TABLE raw_notes (title int)");
+    List<String> calls = new ArrayList<>();
+    cluster.afterCall = calls::add;
+
+    assertThatThrownBy(
+            () ->
+                cluster.changeSchema(
+                    new SchemaChange.AlterAndAttachTables(List.of("notes", "raw_notes"))))
+        .hasMessageContaining("1 of 2 tables are attached");
+
+    assertThat(calls).containsSubsequence("alterAndAttachTables", "waitForStandbys");
   }
 
   @Test

@@ -6,11 +6,15 @@ import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.SqlTraits;
 import io.twofold.model.StoreName;
+import io.twofold.model.Value;
 import io.twofold.replication.LeaderService;
 import io.twofold.runtime.Feature;
 import io.twofold.topology.metadata.ClusterMetadata;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -18,7 +22,8 @@ import java.util.function.Predicate;
 /**
  * Asks PostgreSQL which of the user's types in attached tables are no enums, and for the labels of
  * the others, and records the answer in the catalog. An attachment before cluster version 7 could
- * not, and an acceptance may follow a change of labels. Thread-safe.
+ * not, and an acceptance may follow a change of labels. Likewise it updates the recorded defaults of
+ * the columns that are held as text, which only a restored or imported copy uses. Thread-safe.
  */
 final class ComparedTypeRecorder {
   private static final int POLL_INTERVAL_MS = 1_000;
@@ -95,41 +100,66 @@ final class ComparedTypeRecorder {
 
   private boolean needsInspection(Catalog.Table table) {
     return !new TableState(table).equals(inspectedStates.get(table.id()))
-        && table.schema().columns().stream().anyMatch(column -> column.traits().isComparedAsEnum());
+        && table.schema().columns().stream().anyMatch(column -> column.traits().isComparedAsEnum() || hasOpaqueDefault(column));
+  }
+
+  private static boolean hasOpaqueDefault(Column column) {
+    return column.traits().isOpaque() && column.defaultValue() != null;
   }
 
   private CompletableFuture<Void> recordTypes(Catalog.Table table) {
     return changer
         .externalStores()
         .requireRows("inspect table " + table.schema().name())
-        .readComparedTypes(table.schema().name())
-        .thenCompose(types -> updateCatalog(table, types))
+        .readColumns(table.schema().name())
+        .thenCompose(columns -> updateCatalog(table, columns))
         .thenRun(() -> inspectedStates.put(table.id(), new TableState(table)));
   }
 
-  private CompletableFuture<?> updateCatalog(Catalog.Table table, Map<String, SqlTraits> types) {
+  private CompletableFuture<?> updateCatalog(Catalog.Table table, List<Column> columns) {
     Catalog local = changer.topology().getMetadata().catalog();
-    return addTypes(local, table, types).version() == local.version()
+    return addTypes(local, table, columns).version() == local.version()
         ? CompletableFuture.allOf()
         : changer
             .topology()
             .updateMetadata(
-                metadata -> metadata.withCatalog(addTypes(metadata.catalog(), table, types)))
+                metadata -> metadata.withCatalog(addTypes(metadata.catalog(), table, columns)))
             .thenCompose(metadata -> changer.activateCatalog(metadata.catalog()));
   }
 
-  /** The labels in {@code types} may be outdated if the table has been attached again since. */
-  private Catalog addTypes(Catalog catalog, Catalog.Table table, Map<String, SqlTraits> types) {
+  /** {@code columns} may be outdated if the table has been attached again since. */
+  private Catalog addTypes(Catalog catalog, Catalog.Table table, List<Column> columns) {
     Catalog.Table current = catalog.tables().get(table.schema().name());
     if (current == null || current.attachedVersion() > table.attachedVersion()) {
       return catalog;
     }
+    Map<String, SqlTraits> types = new HashMap<>();
+    columns.forEach(column -> types.putIfAbsent(column.traits().type(), column.traits()));
+    Map<String, Catalog.Table> tables =
+        new LinkedHashMap<>(SqlTraits.addComparedTypes(catalog, table.id(), types).tables());
+    // The names in columns may precede a rename.
+    if (current.id() == table.id() && current.alteredVersion() == table.alteredVersion()) {
+      tables.computeIfPresent(
+          table.schema().name(),
+          (_, typed) ->
+              typed.withSchema(
+                  typed.schema().mapColumns(column -> updateDefault(column, columns))));
+    }
     Catalog changed =
         EnumLabelLimits.limitLabels(
             catalog,
-            SqlTraits.addComparedTypes(catalog, table.id(), types),
+            catalog.withTables(catalog.version() + 1, tables),
             table.schema().name(),
             newIndexColumns);
     return changed.tables().equals(catalog.tables()) ? catalog : changed;
+  }
+
+  private static Column updateDefault(Column column, List<Column> storedColumns) {
+    return storedColumns.stream()
+        .filter(stored -> hasOpaqueDefault(column) && stored.name().equals(column.name()))
+        .filter(stored -> stored.traits().isOpaque())
+        .findAny()
+        .map(stored -> column.withDefault(Objects.requireNonNullElse(stored.defaultValue(), Value.NULL)))
+        .orElse(column);
   }
 }

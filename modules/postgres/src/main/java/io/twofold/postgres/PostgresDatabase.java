@@ -2,6 +2,7 @@ package io.twofold.postgres;
 
 import io.twofold.model.AttachmentPlan;
 import io.twofold.model.Catalog;
+import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.SqlTraits;
@@ -330,7 +331,7 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   @Override
-  public Map<String, SqlTraits> readComparedTypes(String foundingId, String name)
+  public List<Column> readColumns(String foundingId, String name)
       throws DatabaseException {
     return runOnPooledSession(
         session -> {
@@ -338,7 +339,7 @@ public final class PostgresDatabase implements RowDatabase {
           String schemaName = RecordedCatalog.querySchemaName(session, foundingId);
           return new TableInspector(
                   session, foundingId, SqlSession.qualifyName(schemaName, name), name)
-              .readComparedTypes();
+              .readColumns();
         });
   }
 

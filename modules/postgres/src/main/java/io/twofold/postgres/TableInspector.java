@@ -206,13 +206,11 @@ final class TableInspector {
     return older;
   }
 
-  /** Implements {@link io.twofold.rowstore.external.RowDatabase#readComparedTypes}. */
-  Map<String, SqlTraits> readComparedTypes() throws SQLException {
+  /** Implements {@link io.twofold.rowstore.external.RowDatabase#readColumns}. */
+  List<Column> readColumns() throws SQLException {
     StoredDefinition stored = new StoredDefinition(List.of());
-    new ColumnInspector(session, qualifiedName, stored).readColumns(false);
-    return stored.columns.values().stream()
-        .map(Column::traits)
-        .collect(toMap(SqlTraits::type, traits -> traits, (first, _) -> first));
+    new ColumnInspector(session, qualifiedName, stored).readColumns(true);
+    return List.copyOf(stored.columns.values());
   }
 
   /** Returns whether an attachment under any cluster version yields {@code schema}. */

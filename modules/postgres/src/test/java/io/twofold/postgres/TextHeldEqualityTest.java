@@ -99,6 +99,41 @@ class TextHeldEqualityTest extends AttachedCluster {
   }
 
   @Test
+  void restoredColumnsHaveTheDefaultsOfTheLatestAttachment(@TempDir Path directory)
+      throws IOException {
+    attachTables(
+        """
+        CREATE TYPE state AS ENUM ('new', 'paid');
+        CREATE TABLE t (id int PRIMARY KEY, state state NOT NULL DEFAULT 'new', history state[] DEFAULT '{new}', former state DEFAULT 'new');
+        CREATE TABLE notes (id int PRIMARY KEY, details jsonb DEFAULT '{}')
+        """);
+    runSql(
+        url,
+        """
+        ALTER TYPE state RENAME VALUE 'new' TO 'pending'; ALTER TABLE t ALTER former DROP DEFAULT;
+        ALTER TABLE notes ALTER details SET DEFAULT '[]'
+        """);
+    cluster.world.runFor(3_000);
+    cluster.waitForChange(new SchemaChange.AttachAllTables(true));
+    cluster.commit(createPut("t", 1), createPut("notes", 1));
+    try (RowCluster source = cluster) {
+      cluster = RowCluster.createSimulated(2, 0);
+      cluster.restore(source.takeBackup(directory, () -> {}));
+    }
+    cluster.world.runFor(2_000);
+
+    cluster.commit(createPut("t", 2), createPut("notes", 2));
+
+    for (int id : List.of(1, 2)) {
+      assertThat(readRow("t", id))
+          .containsEntry("state", Value.of("pending"))
+          .containsEntry("history", Value.of("{pending}"))
+          .containsEntry("former", Value.NULL);
+      assertThat(readRow("notes", id)).containsEntry("details", Value.of("[]"));
+    }
+  }
+
+  @Test
   void restoredUniqueIndexAdmitsValuesAsPostgresPrintsThem(@TempDir Path directory)
       throws IOException {
     attachTables(

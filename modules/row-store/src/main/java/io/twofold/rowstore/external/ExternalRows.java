@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.AttachmentPlan;
 import io.twofold.model.Catalog;
+import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
@@ -266,10 +267,10 @@ public final class ExternalRows implements ExternalStore {
     return submit(database, () -> database.planAttachment(foundingId.get(), names));
   }
 
-  /** See {@link RowDatabase#readComparedTypes}. Only a cluster with one server attaches tables. */
-  public CompletableFuture<Map<String, SqlTraits>> readComparedTypes(String name) {
+  /** See {@link RowDatabase#readColumns}. Only a cluster with one server attaches tables. */
+  public CompletableFuture<List<Column>> readColumns(String name) {
     RowDatabase database = servers.getFirst().database();
-    return submit(database, () -> database.readComparedTypes(foundingId.get(), name));
+    return submit(database, () -> database.readColumns(foundingId.get(), name));
   }
 
   public CompletableFuture<List<Long>> fetchNextValues(SequenceRequest request) {

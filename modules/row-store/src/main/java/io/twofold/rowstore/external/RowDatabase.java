@@ -2,6 +2,7 @@ package io.twofold.rowstore.external;
 
 import io.twofold.model.AttachmentPlan;
 import io.twofold.model.Catalog;
+import io.twofold.model.Column;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.SqlTraits;
 import io.twofold.model.TableSchema;
@@ -282,13 +283,9 @@ public interface RowDatabase extends AutoCloseable {
     return null;
   }
 
-  /**
-   * Returns, by the name of each user's type in a table's columns, the {@link SqlTraits} that an
-   * attachment would record now.
-   */
-  default Map<String, SqlTraits> readComparedTypes(String foundingId, String name)
-      throws DatabaseException {
-    return Map.of();
+  /** Returns a table's columns with the types and defaults that an attachment would record now. */
+  default List<Column> readColumns(String foundingId, String name) throws DatabaseException {
+    return List.of();
   }
 
   /** Returns whether a table differs from its record, or has none. Changes nothing. */

@@ -10,4 +10,4 @@ A lead of a tester of PostgreSQL, and the remainder of [`stores8-8`](unvalidated
 
 **Test.** The third case of `OutsideDefinitionTest.foreignKeyThatPostgresHasNotValidatedAttachesOnlyWithoutAnOrphan`.
 
-**Cost.** One join for each key, while the attachment keeps other writers out.
+**Cost.** One join for each key, while the attachment keeps other writers out. With a million rows in each table, a refused attachment took 1.6 s in one run on four shared cores.

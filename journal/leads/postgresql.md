@@ -32,8 +32,12 @@ Unproved suspicions about 0.6.0 and its fixes, and what became of each.
 | A `text` column with a nondeterministic collation is compared by its bytes | No bug: it is a `string`, and those [compare by code point](../../docs/guide/expressions.md). A unique index with that collation is refused. By a run, a check uses the collation, and a change of case is flushed: `OutsideDefinitionTest.textWithANondeterministicCollationIsAString`. |
 | A foreign key that PostgreSQL lists as validated has orphans from a load without triggers | [Fixed](../bugs/validated-foreign-key-had-orphans.md) |
 | A trigger skips a write because `to_regclass` finds no table in a dry run's search path | No bug: the role's own `INSERT` skips it too, and the write aborts if the role's path finds the table. A refusal would also hit a shared trigger in a schema that omits the table on purpose. By a run: `UserCodeTest.writeThatDependsOnToRegclassFollowsTheRolesSearchPath`. |
-| An insert that omits an identity column is ABORTED beside a trigger, and INVALID for a `serial` | Not examined |
-| Dry runs with a trigger are slow among 25,000 relations | Not examined |
+| An insert that omits an identity column is ABORTED beside a trigger, and INVALID for a `serial` | No bug: by a run both are refused, and the error names the column. The manual says that both must be given. A trigger may set a column without a default, so only its dry run can tell. |
+| Dry runs with a trigger are slow among 25,000 relations | No bug, but a cost that the manual now names: the evidence of used tables reads the counts of every relation twice. In one run of 41 writes on four shared cores, the median rose from 14 to 67 ms, against a timeout of 2 s. |
 | A dry run plans at most 100 defaults | [Fixed](../bugs/planning-of-a-default-refused-valid-inserts.md) |
 | A partitioned table's unique constraint returns without its `fillfactor` | [Fixed](../bugs/partitioned-index-returned-without-its-properties.md) |
 | A partition's `CLUSTER ON` and the comments on its index do not return | [Fixed](../bugs/partitioned-index-returned-without-its-properties.md) |
+| Writes with a dry run get RETRY after `REVOKE CREATE ON TABLESPACE` | No bug: the attachment requires that privilege, and the manual now lists it. By a run, the error names the tablespace, and the first write after a `GRANT` commits. Release 0.6.0 needed it too, except for a unique index, which it moved to the default tablespace for good. |
+| The acceptance of one table with a constraint waits for an unrelated one | [Fixed](../bugs/bulk-acceptance-awaited-a-later-table.md) |
+| An orphan is not reported after two acceptances in turn | Refuted by a run: `ReattachedConstraintTest.linkedTablesThatAreBothStoppedAreAcceptedInTurn` |
+| An add that creates its row parses the text of a default | [Open](../bugs/add-parsed-the-text-of-a-default.md) |

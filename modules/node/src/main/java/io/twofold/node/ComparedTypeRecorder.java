@@ -22,8 +22,8 @@ import java.util.function.Predicate;
 /**
  * Asks PostgreSQL which of the user's types in attached tables are no enums, and for the labels of
  * the others, and records the answer in the catalog. An attachment before cluster version 7 could
- * not, and an acceptance may follow a change of labels. Likewise it updates the recorded defaults of
- * the columns that are held as text, which only a restored or imported copy uses. Thread-safe.
+ * not, and an acceptance may follow a change of labels. Likewise it updates the recorded defaults
+ * of the columns that are held as text, which only a restored or imported copy uses. Thread-safe.
  */
 final class ComparedTypeRecorder {
   private static final int POLL_INTERVAL_MS = 1_000;
@@ -100,7 +100,8 @@ final class ComparedTypeRecorder {
 
   private boolean needsInspection(Catalog.Table table) {
     return !new TableState(table).equals(inspectedStates.get(table.id()))
-        && table.schema().columns().stream().anyMatch(column -> column.traits().isComparedAsEnum() || hasOpaqueDefault(column));
+        && table.schema().columns().stream()
+            .anyMatch(column -> column.traits().isComparedAsEnum() || hasOpaqueDefault(column));
   }
 
   private static boolean hasOpaqueDefault(Column column) {
@@ -159,7 +160,9 @@ final class ComparedTypeRecorder {
         .filter(stored -> hasOpaqueDefault(column) && stored.name().equals(column.name()))
         .filter(stored -> stored.traits().isOpaque())
         .findAny()
-        .map(stored -> column.withDefault(Objects.requireNonNullElse(stored.defaultValue(), Value.NULL)))
+        .map(
+            stored ->
+                column.withDefault(Objects.requireNonNullElse(stored.defaultValue(), Value.NULL)))
         .orElse(column);
   }
 }

@@ -5,7 +5,6 @@ import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.SchemaChange;
-import io.twofold.model.SqlTraits;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
@@ -331,8 +330,7 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   @Override
-  public List<Column> readColumns(String foundingId, String name)
-      throws DatabaseException {
+  public List<Column> readColumns(String foundingId, String name) throws DatabaseException {
     return runOnPooledSession(
         session -> {
           session.selectCluster(foundingId);

@@ -1,7 +1,6 @@
 package io.twofold.postgres;
 
 import static java.util.stream.Collectors.joining;
-import static java.util.stream.Collectors.toMap;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The triggers and defaults that dry runs execute (R170). */
 class UserCodeTest extends AttachedCluster {
@@ -31,6 +32,12 @@ class UserCodeTest extends AttachedCluster {
       CREATE FUNCTION write_audit() RETURNS int LANGUAGE plpgsql AS
         'BEGIN INSERT INTO audit VALUES (1); RETURN 1; EXCEPTION WHEN OTHERS THEN RETURN 0; END';
       CREATE TABLE t (id int PRIMARY KEY, audited int DEFAULT write_audit())
+      """;
+  private static final String AMBIGUOUS_DEFAULT =
+      """
+      CREATE FUNCTION get_fee() RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN 3; END';
+      CREATE TABLE defaulted (id int PRIMARY KEY, fee int DEFAULT get_fee());
+      CREATE FUNCTION get_fee(factor int DEFAULT 1) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN 4; END';
       """;
 
   @Test
@@ -118,16 +125,25 @@ class UserCodeTest extends AttachedCluster {
 
   @Test
   void defaultWhoseTextIsAmbiguousIsComputed() {
-    attachTables(
-        """
-        CREATE FUNCTION get_fee() RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN 3; END';
-        CREATE TABLE defaulted (id int PRIMARY KEY, fee int DEFAULT get_fee());
-        CREATE FUNCTION get_fee(factor int DEFAULT 1) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN 4; END';
-        """);
+    attachTables(AMBIGUOUS_DEFAULT);
 
     cluster.commit(createPut("defaulted", 1));
 
     assertThat(readRow("defaulted", 1)).containsEntry("fee", Value.of(3));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an add that creates its row evaluates the text of the default",
+      withExceptions = AssertionError.class)
+  void addCreatesARowFromADefaultWhoseTextIsAmbiguous() {
+    attachTables(AMBIGUOUS_DEFAULT);
+
+    cluster.commit(
+        new Operation.RowBoundedAdd(
+            "defaulted", createKey(1), Map.of("fee", Value.of(5)), true, Map.of(), Map.of()));
+
+    assertThat(readRow("defaulted", 1)).containsEntry("fee", Value.of(8));
   }
 
   @ParameterizedTest

@@ -9,7 +9,6 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
-import io.twofold.model.SqlTraits;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ClusterContext;

@@ -4,7 +4,6 @@ import io.twofold.model.AttachmentPlan;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.SchemaChange;
-import io.twofold.model.SqlTraits;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.replication.ReplicatedStore.Entry;

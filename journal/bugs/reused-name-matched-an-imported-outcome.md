@@ -7,11 +7,15 @@
 **Cause.** The check for [reused names](reused-column-name-matched-another-request.md) saw only the source's definitions, and only a column's later names.
 
 **Fix.** `AmbiguousColumns` follows each name from the source through the later imported catalogs to the importing cluster. If a column had several names and one was reused, a request matches only if it does so without that name. Within one cluster, a column's earlier names count too.
+No catalog has the renames from before cluster version 7, but only an outcome of that time can precede one, and it has only the weak hash. So under a former definition, a one-shot request for tables that is valid now matches no such outcome.
 
 **What failed.** The first fix checked only the source's former definitions, and only against the importing cluster.
 
-**Tests.** In `ImportedOutcomeTest`: `nameThatTheSourceRenamedAndThisClusterReusedIsAConflict`, `nameThatBothClustersRenamedAndThisOneReusedIsAConflict`, `nameThatIsRenamedAndReusedAlongAChainOfImportsIsAConflict` and `nameOfARenamedColumnThatIsDroppedAndReusedIsAConflict`.
+**Tests.** In `ImportedOutcomeTest`: `nameThatTheSourceRenamedAndThisClusterReusedIsAConflict`, `nameThatBothClustersRenamedAndThisOneReusedIsAConflict`, `nameThatIsRenamedAndReusedAlongAChainOfImportsIsAConflict`, `nameOfARenamedColumnThatIsDroppedAndReusedIsAConflict` and `nameThatTheSourceReusedAfterARenameBeforeItsFinalizationIsAConflict`. In `UncomparableResendTest`: `nameThatIsReusedAfterARenameBeforeTheFinalizationIsAConflict`.
 
-**Cost.** A true resend with such a name gets ID_CONFLICT with the `outcome`. Within one cluster so does any resend for that table from before the reuse.
+**Cost.** A true resend with such a name gets ID_CONFLICT with the `outcome`. Within one cluster so does any resend for that table from before the reuse. So does a resend from before the finalization once its table, column or index was dropped and created again, as in 0.6.0.
 
-**Limit.** A rename or reuse counts only while a catalog keeps its former definition, so not if it preceded cluster version 7.
+**Open.** Two cases remain, since a rename leaves no other trace in a catalog.
+
+- The rename has left the catalog, after 256 further drops and renames or 1 MiB of them. Refusing every reused name from then on would give ID_CONFLICT to each true resend after a table was created again. `UncomparableResendTest.nameThatIsReusedAfterItsRenameHasLeftTheCatalogIsAConflict` is expected to fail.
+- The source renamed the column before version 7, and the importing cluster reuses its last name, as in 0.6.0. Refusing that would fail the true resends of any earlier export whose table was dropped and imported again.

@@ -16,6 +16,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twofold.backup.Backup;
 import io.twofold.client.TwofoldClient;
 import io.twofold.coordinator.outcome.Retention;
+import io.twofold.localcluster.LocalCluster;
 import io.twofold.model.Catalog;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.Column;
@@ -184,6 +185,29 @@ class ImportedOutcomeTest {
       createTable(cluster, "stock", "amount");
 
       assertThat(cluster.submit("put", createPut("stock")).join().status())
+          .isEqualTo(Status.ID_CONFLICT);
+    }
+  }
+
+  @Test
+  void nameThatTheSourceReusedAfterARenameBeforeItsFinalizationIsAConflict() throws IOException {
+    Path copy = directory.resolve("source");
+    Directories.copyRecursively(Path.of("src/test/fixtures/0.6.0/cluster"), copy);
+    Path changedExport;
+    try (EmbeddedCluster source =
+        new EmbeddedCluster(copy.resolve(LocalCluster.CONFIG_FILE_NAME), false)) {
+      createTable(source, "renamed", "other");
+      source.commit("put", new Operation.RowPut("renamed", KEY, Map.of("other", Value.of(5))));
+      changeSchema(source, new SchemaChange.RenameColumn("renamed", "other", "amount"));
+      source.getService().changeCluster(new ClusterChange.Finalize()).join();
+      changeSchema(source, new SchemaChange.DropTable("renamed"));
+      createTable(source, "renamed", "amount");
+      changedExport = exportCluster(source, directory);
+    }
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("target"))) {
+      runImport(cluster, changedExport).assertSuccess();
+
+      assertThat(cluster.submit("put", createPut("renamed")).join().status())
           .isEqualTo(Status.ID_CONFLICT);
     }
   }

@@ -174,6 +174,19 @@ public record Work(
     writer.setInt(offset - Integer.BYTES, writer.size() - offset);
   }
 
+  public Work withFingerprint(byte[] newFingerprint) {
+    return new Work(
+        catalogVersion,
+        newFingerprint,
+        writes,
+        parts,
+        storeIds,
+        groupKey,
+        rowKeys,
+        feedWrites,
+        probeRequests);
+  }
+
   public Work withStoreIds(List<Integer> newStoreIds) {
     return new Work(
         catalogVersion,

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.api.Requests;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
+import io.twofold.api.wire.RequestView;
+import io.twofold.coordinator.outcome.Fingerprints;
 import io.twofold.coordinator.outcome.Outcome;
 import io.twofold.model.Catalog;
 import io.twofold.model.FormerDefinitions;
@@ -33,7 +35,27 @@ record FormerSchemaComparer(
 
   /** Answers {@code call}, with {@code conflict} unless it matches. Runs on the timer loop. */
   void compareCall(ClientCall call, Reply conflict) {
-    compareUnderNext(call, listFormerCatalogs(call, call.catalog).iterator(), conflict);
+    List<Catalog> catalogs = listFormerCatalogs(call, call.catalog);
+    boolean needsStrongHash = !catalogs.isEmpty() && mayReuseColumnName(binder, call);
+    compareUnderNext(call, catalogs.iterator(), needsStrongHash, conflict);
+  }
+
+  /**
+   * Returns whether {@code call} names tables and is valid now, so that it may be a new request. It
+   * must then match no outcome from before cluster version 7 under a former definition, because no
+   * catalog has the renames of that time. Such an outcome has only the weak hash.
+   */
+  static boolean mayReuseColumnName(RequestBinder binder, ClientCall call) {
+    if (call.openRequest().kind() != RequestView.Kind.TRANSACT
+        || listStores(call).stream().noneMatch(StoreName::isTable)) {
+      return false;
+    }
+    try {
+      binder.bind(call.openRequest(), call.catalog, call);
+      return true;
+    } catch (TwofoldException _) {
+      return false;
+    }
   }
 
   /** Returns the earlier definitions of the stores of {@code call} in {@code catalog}. */
@@ -88,19 +110,24 @@ record FormerSchemaComparer(
             }));
   }
 
-  private void compareUnderNext(ClientCall call, Iterator<Catalog> catalogs, Reply conflict) {
+  private void compareUnderNext(ClientCall call, Iterator<Catalog> catalogs, boolean needsStrongHash, Reply conflict) {
     if (!catalogs.hasNext()) {
       compareWithImportedOutcome(call, conflict);
       return;
     }
-    Runnable onConflict = () -> timerLoop.execute(() -> compareUnderNext(call, catalogs, conflict));
+    Runnable onConflict = () -> timerLoop.execute(() -> compareUnderNext(call, catalogs, needsStrongHash, conflict));
     CoordinatorRequest bound = tryBind(call, catalogs.next());
     // Without its id, a read would run.
     if (bound == null || bound.id() == null) {
       onConflict.run();
     } else {
+      CoordinatorRequest sent =
+          needsStrongHash
+              ? bound.withWork(
+                  bound.work().withFingerprint(Fingerprints.clearWeakHash(bound.fingerprint())))
+              : bound;
       router.deliver(
-          RoutedCall.of(bound, reply -> onReply(call, bound, reply, conflict, onConflict)));
+          RoutedCall.of(sent, reply -> onReply(call, sent, reply, conflict, onConflict)));
     }
   }
 

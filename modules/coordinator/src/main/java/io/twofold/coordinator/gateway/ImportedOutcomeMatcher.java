@@ -7,6 +7,7 @@ import io.twofold.api.wire.RequestView;
 import io.twofold.api.wire.RequestWire;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
+import io.twofold.coordinator.outcome.Fingerprints;
 import io.twofold.coordinator.outcome.Outcome;
 import io.twofold.coordinator.outcome.OutcomeImport;
 import io.twofold.model.AmbiguousColumns;
@@ -79,7 +80,9 @@ record ImportedOutcomeMatcher(RequestBinder binder) {
    * Stored results are omitted, since they may have values that were dropped.
    */
   private @Nullable Match findFormerMatch(ClientCall call, Outcome outcome, List<Catalog> sources) {
-    if (!requireNonNull(outcome.origin()).isCatalogKnown()) {
+    if (!requireNonNull(outcome.origin()).isCatalogKnown()
+        || (!Fingerprints.hasStrongHash(outcome.fingerprint())
+            && FormerSchemaComparer.mayReuseColumnName(binder, call))) {
       return null;
     }
     Match match = null;

@@ -33,6 +33,13 @@ public final class Fingerprints {
         : fingerprint;
   }
 
+  /** Returns a request's form that matches no outcome with only a weak hash. */
+  public static byte[] clearWeakHash(byte[] fingerprint) {
+    byte[] cleared = fingerprint.clone();
+    Arrays.fill(cleared, 0, HASH_BYTES, (byte) 0);
+    return cleared;
+  }
+
   public static boolean hasStrongHash(byte[] fingerprint) {
     return fingerprint.length > HASH_BYTES;
   }

@@ -3,6 +3,7 @@ package io.twofold.simulator.scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.twofold.model.ClusterChange;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
@@ -17,6 +18,7 @@ import io.twofold.model.Status;
 import io.twofold.model.Value;
 import io.twofold.runtime.Feature;
 import io.twofold.runtime.PeerIdentity;
+import io.twofold.simulation.CrashMode;
 import io.twofold.simulator.Host;
 import java.util.Collections;
 import java.util.HashMap;
@@ -30,6 +32,10 @@ import org.opentest4j.MultipleFailuresError;
 
 /** A resend of committed work gets the outcome and never INVALID, even if it cannot be compared. */
 final class UncomparableResendTest extends ScriptedCluster {
+  private static final SchemaChange COUNT_ADDITION =
+      new SchemaChange.AddColumn(
+          StoreKind.TABLE, Column.of("count", ColumnType.INT64).withDefault(Value.of(0)));
+
   @Test
   void earlyStepsOfALongTransactionReportTheCommit() {
     startCluster(StoreKind.ROWS);
@@ -127,6 +133,44 @@ final class UncomparableResendTest extends ScriptedCluster {
     assertDuplicate(waitFor(submit(ID, add)));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nameThatIsReusedAfterARenameBeforeTheFinalizationIsAConflict(boolean isTableRecreated) {
+    bootCluster(StoreKind.ROWS);
+    installRelease(Feature.FORMER_DEFINITIONS.getVersion() - 1);
+    createTallies();
+    commitUnderAnEarlierName();
+    installRelease(Feature.FORMER_DEFINITIONS.getVersion());
+    waitFor(getGateway().node().cluster().changeCluster(new ClusterChange.Finalize()));
+    world.runFor(2_000);
+
+    cluster.changeSchema(
+        isTableRecreated ? store.getDrop() : new SchemaChange.DropColumn(StoreKind.TABLE, "count"));
+    assertDuplicate(waitFor(submit(ID, first.increment())));
+    cluster.changeSchema(isTableRecreated ? store.getCreation() : COUNT_ADDITION);
+
+    assertReportsCommit(waitFor(submit(ID, first.increment())));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "tools9-1: the rename has left the catalog",
+      withExceptions = MultipleFailuresError.class)
+  void nameThatIsReusedAfterItsRenameHasLeftTheCatalogIsAConflict() {
+    startCluster(StoreKind.ROWS);
+    commitUnderAnEarlierName();
+    for (int index = 0; index < 256; index++) {
+      cluster.changeSchema(new SchemaChange.CreateCollection("temporary"));
+      cluster.changeSchema(new SchemaChange.DropCollection("temporary"));
+    }
+    cluster.changeSchema(new SchemaChange.DropColumn(StoreKind.TABLE, "count"));
+    cluster.changeSchema(COUNT_ADDITION);
+
+    Reply reply = waitFor(submit(ID, first.increment()));
+
+    assertAll(() -> assertThat(reply.status()).isEqualTo(Status.ID_CONFLICT));
+  }
+
   @Test
   @ExpectedToFail(
       value = "repairs8-2: an outcome does not say under which definitions it was decided",
@@ -213,6 +257,25 @@ final class UncomparableResendTest extends ScriptedCluster {
     assertReportsCommit(call(new Request.OneShot(ID, puts)));
     assertThat(call(new Request.OneShot(createId(), puts)).error().code())
         .isEqualTo(ErrorCode.TOO_LARGE);
+  }
+
+  /** Commits an addition to {@code count} under {@link #ID}, while it is called {@code total}. */
+  private void commitUnderAnEarlierName() {
+    cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"));
+    Operation add =
+        new Operation.RowAdd(
+            StoreKind.TABLE, Map.of("key", Value.of(first.key())), Map.of("total", Value.of(1)));
+    assertThat(waitFor(submit(ID, add)).isCommitted()).isTrue();
+    cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "total", "count"));
+  }
+
+  private void installRelease(int maxClusterVersion) {
+    for (Host host : cluster.hosts()) {
+      host.machine().installRelease(maxClusterVersion);
+      host.machine().restart(CrashMode.PROCESS_KILL);
+    }
+    world.runFor(300);
+    cluster.waitUntilHealthy();
   }
 
   private static Operation createScan(String cursor) {

@@ -8,8 +8,8 @@
 
 **Fix.** The mark is null, so a `NOT NULL` column refuses it with its line, as in `postgres-text`. A column that PostgreSQL computes is still left to it (`AttachedImportTest.nullMarkLeavesAComputedColumnToPostgresql`).
 
-**What failed.** The first fix left the test for an empty row inverted: a line of marks was skipped, and a blank line became a row with the key `""`.
+**What failed.** The first fix left the test for an empty row inverted: a line of marks was skipped, and a blank line became a row with the key `""`. The second skipped a row of only `""` too, since with a mark the parser reports that like an empty field. `QuoteTrackingReader` now tells them apart.
 
-**Tests.** `DatabaseExportImportTest.nullMarkInANotNullColumnIsRefused` and `emptyRowIsSkippedBesideANullMark`.
+**Tests.** `DatabaseExportImportTest.nullMarkInANotNullColumnIsRefused`, `emptyRowIsSkippedBesideANullMark` and `rowOfQuotedEmptyStringsIsKeptBesideANullMark`.
 
-**Cost.** A file that relied on it needs an empty field there. With a mark the parser does not tell `""` from an empty field, so a row of only those, with an empty key, counts as an empty row.
+**Cost.** A file that relied on it needs an empty field there. A row whose key and other fields are all empty strings needs a `""`, as without a mark.

@@ -198,6 +198,24 @@ class DatabaseExportImportTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void rowOfQuotedEmptyStringsIsKeptBesideANullMark(String lineEnd) throws IOException {
+    name += "_countries";
+    List<Column> columns =
+        List.of(Column.of("code", ColumnType.STRING), Column.of("country", ColumnType.STRING));
+    cluster.client.createTable(new TableSchema(name, List.of("code"), List.of(), columns));
+    // The first row exceeds the parser's buffer. An imported empty row would repeat the key "".
+    String lines = "code,country/FR,\"%s\"/,/\"\",\"\"/,/".formatted("\uD83D\uDE00/".repeat(5_000));
+
+    runImport("--table", writeLines("a.csv", lines.replace("/", lineEnd)), "--null=NA")
+        .assertSuccess();
+
+    assertThat(scanTable())
+        .hasSize(2)
+        .contains(Map.of("code", Value.of(""), "country", Value.of("")));
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       value = {

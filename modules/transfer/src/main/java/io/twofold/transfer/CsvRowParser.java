@@ -57,10 +57,11 @@ final class CsvRowParser implements RecordParser {
   public void parseRecords(BufferedReader reader, Consumer<InputRecord> consumer)
       throws IOException {
     List<Column> header = dialect.columns() == null ? null : table.resolveHeader(dialect.columns());
-    CSVParser parser = format.parse(reader);
+    QuoteTrackingReader quotes = new QuoteTrackingReader(reader);
+    CSVParser parser = format.parse(hasNullMark() ? quotes : reader);
     for (CSVRecord row : parser) {
       InputFile.requireNoByteOrderMark(row.get(0));
-      if (!isEmptyRow(row, header)) {
+      if (!isEmptyRow(row, header, quotes.hasQuote(row.getCharacterPosition()))) {
         if (header == null) {
           header = parseHeader(row);
           isHeaderSpaced =
@@ -96,9 +97,12 @@ final class CsvRowParser implements RecordParser {
     return lineNumber;
   }
 
-  /** Spaces alone are data only in a row that has all the header's fields. */
-  private boolean isEmptyRow(CSVRecord row, @Nullable List<Column> header) {
+  /** Spaces or {@code ""} alone are data only in a row that has all the header's fields. */
+  private boolean isEmptyRow(CSVRecord row, @Nullable List<Column> header, boolean hasQuote) {
     boolean hasAllFields = header != null && row.size() == header.size();
+    if (hasAllFields && hasQuote) {
+      return false;
+    }
     return row.stream()
         .allMatch(
             text ->

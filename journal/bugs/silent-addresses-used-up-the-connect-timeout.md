@@ -8,8 +8,8 @@
 
 **Fix.** A try that has no connection after 1.5 s, or a quarter of the timeout, connects to all addresses that its call has not tried, and is repeated on the first that finishes its handshake. Those connections carry no call, so nothing is sent twice at once.
 
-**What failed.** The first fix waited 500 ms and probed every address. A near node that was cut off then displaced each try to a distant majority (`tools9-2`, found by a tester of the fixes). Only that script shows it, since it needs delayed handshakes.
+**What failed.** The first fix waited 500 ms and probed every address. A near node that was cut off then displaced each try to a distant majority (`tools9-2`, found by a tester of the fixes).
 
-**Test.** `ClientFailoverTest.connectsAlthoughTheFirstAddressesAreSilent`.
+**Tests.** `ClientFailoverTest.connectsAlthoughTheFirstAddressesAreSilent` and `UnaryCallerTest.nearNodeThatHasRefusedACallDisplacesNoTryToADistantOne`.
 
 **Cost.** One short connection to each node for such a try. A node that falls silent on an open connection still takes one try's timeout.

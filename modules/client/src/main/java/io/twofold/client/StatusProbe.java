@@ -15,11 +15,15 @@ import java.util.stream.Stream;
 
 /** Asks chosen nodes for their status. Thread-safe. */
 record StatusProbe(EventLoop loop, ClientOptions options) {
-  private static final int PROBE_TIMEOUT_SECONDS = 2;
+  private static final long PROBE_TIMEOUT_MS = 2_000;
+
+  /** Allows a connection, a TLS handshake and a call at a round trip of 1 s. */
+  private static final long GIVEN_ADDRESS_TIMEOUT_MS = 5_000;
 
   /**
    * Replaces the status of a removed node with that of the first member that answers, whose address
-   * goes to {@code onMemberFound}. Completes with {@code status} if none does.
+   * goes to {@code onMemberFound}. Completes with {@code status} if none does. That of an
+   * isolated member is replaced only from one of the client's given addresses.
    */
   CompletableFuture<ClusterStatus> replaceIfFromRemovedNode(
       ClusterStatus status, Consumer<String> onMemberFound) {
@@ -33,10 +37,10 @@ record StatusProbe(EventLoop loop, ClientOptions options) {
             .distinct()
             .map(
                 address ->
-                    fetchStatus(address)
+                    fetchStatus(address, computeTimeoutMs(address))
                         .thenAcceptAsync(
                             answer -> {
-                              if (replacesStatus(answer, status) && !result.isDone()) {
+                              if (replacesStatus(address, answer, status) && !result.isDone()) {
                                 onMemberFound.accept(address);
                                 result.complete(answer);
                               }
@@ -48,13 +52,20 @@ record StatusProbe(EventLoop loop, ClientOptions options) {
   }
 
   /** The members omit a node that has not been added, and one that has forgotten its removal. */
-  private static boolean replacesStatus(ClusterStatus answer, ClusterStatus status) {
+  private boolean replacesStatus(String address, ClusterStatus answer, ClusterStatus status) {
     if (status.isFromRemovedNode()) {
       return !answer.isFromRemovedNode();
     }
     List<String> isolatedNodes = listReachableNodes(status);
     return hasLeader(answer)
-        && answer.nodes().stream().noneMatch(node -> isolatedNodes.contains(node.name()));
+        && (options.addresses().contains(address)
+            || answer.nodes().stream().noneMatch(node -> isolatedNodes.contains(node.name())));
+  }
+
+  private long computeTimeoutMs(String address) {
+    return options.addresses().contains(address)
+        ? Math.max(PROBE_TIMEOUT_MS, Math.min(GIVEN_ADDRESS_TIMEOUT_MS, options.timeout().toMillis() / 2))
+        : PROBE_TIMEOUT_MS;
   }
 
   /** Returns whether the answering node hears no leader and misses another node. */
@@ -76,10 +87,14 @@ record StatusProbe(EventLoop loop, ClientOptions options) {
 
   /** Asks the node at {@code address} once. */
   CompletableFuture<ClusterStatus> fetchStatus(String address) {
+    return fetchStatus(address, PROBE_TIMEOUT_MS);
+  }
+
+  private CompletableFuture<ClusterStatus> fetchStatus(String address, long timeoutMs) {
     CompletableFuture<Proto.ClusterStatus> response = new CompletableFuture<>();
     ManagedChannel channel = Channels.open(address, loop, options);
     TwofoldGrpc.newStub(channel)
-        .withDeadlineAfter(PROBE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS)
         .getStatus(
             Proto.GetStatusRequest.getDefaultInstance(),
             new StreamObserver<>() {

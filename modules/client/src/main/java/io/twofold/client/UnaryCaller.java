@@ -3,7 +3,10 @@ package io.twofold.client;
 import static java.util.function.Predicate.not;
 
 import com.google.protobuf.MessageLite;
+import io.grpc.Attributes;
 import io.grpc.CallOptions;
+import io.grpc.ClientStreamTracer;
+import io.grpc.Metadata;
 import io.grpc.ClientCall;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
@@ -221,6 +224,22 @@ final class UnaryCaller {
     return code == ErrorCode.UNKNOWN_COLUMN || code == ErrorCode.UNKNOWN_TABLE;
   }
 
+  /** Records whether a try was given to a connection. One that ends before that is never sent. */
+  private static final class ConnectionTracer extends ClientStreamTracer.Factory {
+    volatile boolean hadConnection;
+
+    @Override
+    public ClientStreamTracer newClientStreamTracer(
+        ClientStreamTracer.StreamInfo info, Metadata headers) {
+      return new ClientStreamTracer() {
+        @Override
+        public void streamCreated(Attributes transportAttributes, Metadata sentHeaders) {
+          hadConnection = true;
+        }
+      };
+    }
+  }
+
   private final class UnaryCall<Q, R> {
     final CompletableFuture<R> result = new CompletableFuture<>();
     private final MethodDescriptor<Q, R> method;
@@ -233,7 +252,7 @@ final class UnaryCaller {
     private int requestBytes;
     private int silentTryCount;
 
-    /** The sends that are in flight, or that failed without a refusal. */
+    /** The sends that are in flight, or that had a connection and failed without a refusal. */
     private final AtomicInteger inDoubtCount = new AtomicInteger();
 
     /** A near node that has refused this call must not displace the tries to distant ones. */
@@ -266,8 +285,11 @@ final class UnaryCaller {
           remainingTransferTryCount > 0
               ? tryTimeoutNanos
               : Math.min(tryTimeoutNanos, deadlineNanos - System.nanoTime());
+      ConnectionTracer tracer = new ConnectionTracer();
       CallOptions callOptions =
-          CallOptions.DEFAULT.withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS);
+          CallOptions.DEFAULT
+              .withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS)
+              .withStreamTracerFactory(tracer);
       inDoubtCount.incrementAndGet();
       triedAddresses.add(target.address);
       ClientCall<Q, R> grpcCall =
@@ -290,6 +312,9 @@ final class UnaryCaller {
             public void onError(Throwable failure) {
               watch.cancel(false);
               probe.cancel(false);
+              if (!tracer.hadConnection || GrpcErrors.isRefusal(failure)) {
+                inDoubtCount.decrementAndGet();
+              }
               retryOrFail(target, failure);
             }
 
@@ -321,9 +346,6 @@ final class UnaryCaller {
     }
 
     private void retryOrFail(Target target, Throwable failure) {
-      if (GrpcErrors.isRefusal(failure)) {
-        inDoubtCount.decrementAndGet();
-      }
       TwofoldException cause = GrpcErrors.fromGrpc(failure, target.address);
       // Another node may still serve the client's history.
       boolean hasOtherNode =

@@ -102,6 +102,23 @@ final class ConnectivityTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2_100})
+  void statusWithoutLeadersIsReplacedByThatOfAnotherGivenAddress(int handshakeMs)
+      throws IOException {
+    try (FakeNode isolated = new FakeNode();
+        FakeNode member = new FakeNode();
+        DelayingProxy proxy = new DelayingProxy(member.getPort(), Duration.ofMillis(handshakeMs))) {
+      isolated.knowsLeaders = false;
+      isolated.advertisedPorts = List.of(isolated.getPort(), proxy.getPort());
+      member.advertisedPorts = isolated.advertisedPorts;
+      try (TwofoldClient client =
+          TwofoldClient.connect(List.of("127.0.0.1:" + isolated.getPort(), proxy.getAddress()))) {
+        assertThat(client.getStatus().join().shards().get(0).leader()).isNotNull();
+      }
+    }
+  }
+
   @Test
   void statusOfANodeThatHasNotBeenAddedIsReplaced() throws IOException {
     try (FakeNode unlisted = new FakeNode();

@@ -536,6 +536,17 @@ Each removed `@ExpectedToFail` left its assertion or a stricter one, except in `
 | `RowBinderTest`, a long cursor | It follows the raised limit, and now exceeds it by one byte. |
 | `ModuleBoundariesTest` | Looser by one package, which depends only on `model`. |
 
+Another model, which wrote none of them either, read the later changes of tests:
+
+| Commit | Test | Verdict |
+|---|---|---|
+| `d95315e3` | `DeferredWritesTest`, six removed cases | They tested a replay that was undone. `olderStateThatNoReplayCanRepairIsNotServed` demands the stop for both of their states. |
+| `d95315e3` | `replayAtItsDeferralLimitContinuesAfterTheAcceptance` | As strict: the foreign write moved into the older state, and its document is counted. |
+| `d95315e3` | `stateFromBeforeAnAttachmentStopsNoOtherCollection` | Weaker: any assertion of its setup counted as the expected failure, and it read no document. Both are restored. |
+| `e34036c6` | `OtherVotersTest` | It follows the new encoding, but had lost the large shard codes and their arbitrary order. Both are restored. |
+| `e34036c6`, `99bcf7c7`, `9ce0fcd5` | `LateAnswerTest` | Only additions. |
+| `a1235e36` | `StubCluster` | As strict. Its nodes report version 7 instead of 0, and the new refusal is INVALID too, which the tests of a successful finalization exclude. |
+
 ### Mutations of the fixes for PostgreSQL and imports
 
 Each of 39 mutations disabled one line of a fix, or restored the former one. Several shared a build, each with its own test from the bug's file. The tests detected 37, and pass without a mutation.
@@ -543,7 +554,7 @@ Each of 39 mutations disabled one line of a fix, or restored the former one. Sev
 | Undetected mutation | Why | Test |
 |---|---|---|
 | An export's policy replaces a store's own | That test's export has no policy | `ImportVisibilityTest.importKeepsAStoresOwnPolicyThatDiffersFromTheExports` |
-| A key's dry run ends at its first full transaction | The invalid line is in a later part, which is checked anyway | None yet |
+| A key's dry run ends at its first full transaction | The invalid line is in a later part, which is checked anyway | `AttachedImportTest.lineAfterTheFirstFullTransactionOfItsKeyIsChecked` |
 
 ## The third testers of 0.7.0
 

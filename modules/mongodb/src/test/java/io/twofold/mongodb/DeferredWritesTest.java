@@ -74,6 +74,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
 final class DeferredWritesTest extends MongoStoreContract {
@@ -1614,7 +1615,9 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "transfer6-12: a state from before an attachment stops the whole shard",
+      withExceptions = MultipleFailuresError.class)
   void stateFromBeforeAnAttachmentStopsNoOtherCollection() {
     runCommand("{create: 'other'}");
     startRetaining();
@@ -1627,7 +1630,8 @@ final class DeferredWritesTest extends MongoStoreContract {
     restoreOlder.run();
     restartNode();
     world.runFor(3_000);
-    assertThat(store.findOutage(KEY)).isNull();
+    assertSoftly(softly -> softly.assertThat(store.findOutage(KEY)).isNull());
+    assertThat(read("/a")).isEqualTo("[1,2]");
   }
 
   @ParameterizedTest

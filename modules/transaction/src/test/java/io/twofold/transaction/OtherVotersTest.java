@@ -16,7 +16,13 @@ final class OtherVotersTest {
   @ValueSource(ints = {0, 1, 5, ShardId.MAX_SHARDS_PER_ROLE})
   void suffixKeepsAnyNumberOfVoters(int voterCount) {
     List<ShardId> voters =
-        IntStream.range(0, voterCount).mapToObj(index -> ShardId.of(Role.ROW, index)).toList();
+        IntStream.range(0, voterCount)
+            .mapToObj(
+                index ->
+                    ShardId.of(
+                        index % 2 == 0 ? Role.DOCUMENT : Role.ROW,
+                        ShardId.MAX_SHARDS_PER_ROLE - 1 - index))
+            .toList();
     ByteWriter writer = new ByteWriter();
 
     OtherVoters.encodeSuffix(voters, writer);

@@ -12,11 +12,11 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A cluster starts on old disks while its archive's store fails. | [`transfer6-11`](bugs/cluster-served-after-its-archive-diverged.md) | `ArchiveTest.clusterOnOldDisksServesNoStaleReadWhileTheStoreIsUnreachable` |
 | Most replicas start on old images, and a lost commit reaches its other voter only after that has answered them. | [`history6-1`](bugs/old-images-were-read-beside-a-shard-that-they-had-not-heard.md) | `LateAnswerTest.oldImagesServeNoHalfTransactionWhoseCommitReachesTheOtherVoterLater` |
 | All nodes start on images from before a node was added, which returns later. | [`last9-1`](bugs/images-of-all-founders-served-beside-a-later-member.md) | `LateAnswerTest.imagesOfAllFoundersStopWhenALaterMemberReturns` |
-| MongoDB returns to a state from before an attachment, a foreign write, a detachment or a split, or a former primary whose timeline the role cannot read starts again. | [Timelines](bugs/former-primary-without-wal-functions-was-used.md), [`transfer6-12`](bugs/state-before-an-attachment-stopped-every-collection.md) | `DeferredWritesTest.stateFromBeforeAnAttachmentStopsNoOtherCollection`. None for the others, where the stop is the safe result |
+| MongoDB returns to a state from before an attachment, a foreign write, a detachment or a split, or a former primary whose timeline the role cannot read starts again. | [Timelines](bugs/former-primary-without-wal-functions-was-used.md), [`transfer6-12`](bugs/state-before-an-attachment-stopped-every-collection.md) | `DeferredWritesTest.stateFromBeforeAnAttachmentStopsNoOtherCollection`, `ListedStandbyTest.formerPrimaryIsRefusedWithoutAReadableTimeline`. None for the other states, where the stop is the safe result |
 | A Java client or command of 0.3.0 or earlier is used. | [Row 1.12](documented-limits.md#1-lost-data-and-wrong-answers) | None: the faults are inside those released clients |
 | An expression replaces a MongoDB `long` past 32 bits with a result that fits 32 bits. | [Types of results](bugs/result-of-large-longs-became-an-int.md) | `MongoAttachmentTest.largeLongThatAnExpressionMakesSmallStaysALong` |
 | A cluster before version 7, or its copy, has a user's type that is no enum. | [Earlier attachments](bugs/earlier-attachment-compared-a-range-as-text.md) | `TextHeldEqualityTest.copiedRangeOfAnEarlierAttachmentIsNotComparedAsText` |
-| A column's name is reused after its rename has left the catalog, and so is an id. | [`tools9-1`](bugs/reused-name-matched-an-imported-outcome.md) | None: it was found by reading, and the former name is stored nowhere |
+| A column's name is reused after its rename has left the catalog, or preceded version 7 in an import's source, and so is an id. | [`tools9-1`](bugs/reused-name-matched-an-imported-outcome.md) | `UncomparableResendTest.nameThatIsReusedAfterItsRenameHasLeftTheCatalogIsAConflict` |
 | An index has a type without a sort key after a lookup's `key`. | [`transfer6-18`](bugs/lookup-ordered-a-later-array-as-text.md) | `IndexSortTypeTest.lookupOrdersALaterJsonbByItsValue` |
 
 ## Other issues
@@ -44,10 +44,10 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A shard is split. | [Splits](splits.md#the-pause-on-real-processes) | None: the long pauses were measured on shared cores, and the simulator does not model CPU time |
 | A unique index or foreign key is added while the nodes are short of CPU. | [Independent check](independent-check.md#the-built-in-stores) | None: the check [no longer starts again](bugs/constraint-check-started-again.md), and the simulator does not model CPU time |
 | Before `cluster finalize`, a column is renamed between the addition of a unique index on it and a resend of that request. | [`repairs8-4`](bugs/renamed-index-was-reported-as-undone.md) | `InterruptedConstraintCheckTest.resentAdditionRecognizesItsIndexAfterARenameBeforeTheFinalization` |
-| An exported row fits an index only with its sort keys, so the index follows the publication. | [`stores9-3`](bugs/import-omitted-an-index-that-needs-its-sort-keys.md) | None: the import command has no pause between the two steps |
+| An exported row fits an index only with its sort keys, so the index follows the publication. | [`stores9-3`](bugs/import-omitted-an-index-that-needs-its-sort-keys.md) | `AttachedImportTest.indexWhoseRowFitsOnlyWithItsSortKeyPrecedesThePublication` |
 | A request is resent after its column was renamed and that name reused. | [`repairs8-2`](bugs/reused-column-name-matched-another-request.md) | `UncomparableResendTest.requestWhoseColumnNameWasReusedIsADuplicate` |
 | A request is resent after a restore, and a `real` column had rounded its value. | [`transfer6-7`](bugs/resend-after-a-drop-or-rename-conflicted.md) | `ComputedDefaultTest.resentValueThatWasRoundedIsADuplicateAfterARestore` |
 | A request that 0.6.0 decided is resent, with both signs among its fifth and later zeros, or with a parameter of over 100 characters. | [`values7-3`](bugs/new-refusals-made-resends-conflict.md) | `ComparedRequestTest.sixZerosMatchAnEarlierRequestWhoseLastZeroWasNegative`. It shows only the zeros |
-| A request with such a parameter that 0.7.0 decided is resent through a node of 0.6.0. | [`values7-3`](bugs/new-refusals-made-resends-conflict.md) | None: the node of 0.6.0 makes the other fingerprint, and the simulator runs only this release |
+| A request with such a parameter that 0.7.0 decided is resent through a node of 0.6.0. | [`values7-3`](bugs/new-refusals-made-resends-conflict.md) | `ComparedRequestTest.negativeZeroOfAnEarlierReleaseMatchesAZeroBeforeTheFinalization`. It sends the operations that 0.6.0 makes of `-0.0` |
 | A MongoDB document of megabytes gets dozens of writes a second that need its body: `set`, `unset`, or appends that are rejected, while its node is short of CPU. | [`recheck-locks-4`](bugs/rejected-edits-reloaded-a-large-document.md) | `RejectedEditTest.rejectionsAroundACommittedAppendLoadTheBodyOnce` |
 | MongoDB suddenly has a small fraction of the capacity that the load needs. | [An overloaded database](database-overload.md) | None: the slow drain of the backlog is R190, and the simulator does not model the cost of idle shards |

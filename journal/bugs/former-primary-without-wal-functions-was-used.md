@@ -10,4 +10,4 @@ A documented limit of 0.6.0.
 
 **Tests.** `ListedStandbyTest.formerPrimaryIsRefusedWithoutTheWalFunctions`.
 
-**Limit.** A role that may call none of these cannot tell a former primary from a promoted standby that lags, since both have the same data.
+**Limit.** A role that may call none of these cannot tell a former primary from a promoted standby that lags, since both have the same data. `formerPrimaryIsRefusedWithoutAReadableTimeline` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Limits.** Until then the index is absent, and an import that is interrupted there only names it when it is run again. Closing that needs the compared types in the step that adds an index, and their removal by an abort; that was not tried.
 
-**Test.** `AttachedImportTest.indexWhoseRowFitsOnlyWithItsSortKeyIsImported`.
+**Tests.** `AttachedImportTest.indexWhoseRowFitsOnlyWithItsSortKeyIsImported`. Its `indexWhoseRowFitsOnlyWithItsSortKeyPrecedesThePublication` is expected to fail.

@@ -10,4 +10,4 @@
 
 In the other direction, a node of 0.6.0 binds such a JSON parameter as a `float64`, so a resend through it conflicts with what 0.7.0 decided. Binding it like that until the finalization would keep [the inexact arithmetic](negative-zero-parameter-made-arithmetic-inexact.md), which is worse.
 
-**Test.** `ComparedRequestTest`. Its `sixZerosMatchAnEarlierRequestWhoseLastZeroWasNegative` is expected to fail.
+**Test.** `ComparedRequestTest`. Its `sixZerosMatchAnEarlierRequestWhoseLastZeroWasNegative` and `negativeZeroOfAnEarlierReleaseMatchesAZeroBeforeTheFinalization` are expected to fail.

@@ -8,4 +8,4 @@ A lead of a tester of transactions, shown on real processes.
 
 **Fix.** The locks are listed by holder. A write skips its own in one step, and waits at the first of any other holder. The same step then succeeded in 0.2 s.
 
-**Test.** None shows the stall, since the simulator does not model CPU time. `IndexTest.lookupInADroppedIndexStillExcludesPhantoms` covers the waiting.
+**Tests.** None shows the stall: the former code made the same calls, and differed only in CPU time. In `IndexTest`, `lookupInADroppedIndexStillExcludesPhantoms` covers the waiting, and `writerSkipsOnlyItsOwnLocksOfADroppedIndex` fails if a writer skips the holders after itself.

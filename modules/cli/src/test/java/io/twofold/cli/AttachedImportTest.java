@@ -1,6 +1,7 @@
 package io.twofold.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.databases.PostgresServer;
 import io.twofold.model.Catalog;
@@ -31,6 +32,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+import io.twofold.model.Catalog;
 import org.junitpioneer.jupiter.StdErr;
 import org.junitpioneer.jupiter.StdIo;
 
@@ -96,6 +100,24 @@ class AttachedImportTest {
 
   @Test
   void indexWhoseRowFitsOnlyWithItsSortKeyIsImported() throws SQLException {
+    importIndexThatNeedsItsSortKeys();
+  }
+
+  /** The publication is an import's last change of the catalog. */
+  @Test
+  @ExpectedToFail(
+      value = "stores9-3: the columns get their compared types only with the publication",
+      withExceptions = MultipleFailuresError.class)
+  void indexWhoseRowFitsOnlyWithItsSortKeyPrecedesThePublication() throws SQLException {
+    importIndexThatNeedsItsSortKeys();
+
+    Catalog catalog = cluster.getService().getCatalog().join();
+
+    assertAll(
+        () -> assertThat(catalog.getTable("t").indexes().version()).isLessThan(catalog.version()));
+  }
+
+  private void importIndexThatNeedsItsSortKeys() throws SQLException {
     attachTable(
         "CREATE TABLE t (id int8 PRIMARY KEY, url text, price numeric(38, 18)); INSERT INTO t VALUES (1, repeat('a', 1005), 5)");
     cluster
@@ -416,6 +438,17 @@ class AttachedImportTest {
     importLargeVersions("{").assertFailure("line 42", "written nothing");
 
     assertThat(listValues("version")).isEmpty();
+  }
+
+  /** The lines have fewer characters than one pass holds, but more bytes than a transaction. */
+  @Test
+  void lineAfterTheFirstFullTransactionOfItsKeyIsChecked() throws IOException, SQLException {
+    attachTable("CREATE TABLE t (id int8 PRIMARY KEY, note text, tags jsonb)");
+
+    replaceRows("id,note,tags\n" + "1,%s,{}\n".formatted("€".repeat(300_000)).repeat(40) + "1,x,{\n")
+        .assertFailure("line 42", "written nothing");
+
+    assertThat(listValues("id")).isEmpty();
   }
 
   @Test

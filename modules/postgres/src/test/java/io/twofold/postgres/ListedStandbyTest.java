@@ -15,6 +15,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -24,8 +25,9 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A URL that lists a primary and its standby, which the last test promotes (R50). */
+/** A URL that lists a primary and its standby, which the third test promotes (R50). */
 @EnabledIf("io.twofold.databases.PostgresServer#isInstalled")
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ListedStandbyTest extends TestServer {
@@ -87,6 +89,25 @@ class ListedStandbyTest extends TestServer {
       promoted.readCatalogVersion("founding");
       assertThat(promoted.findTimeline()).isNotNull();
       former.raiseMinTimeline(promoted.findTimeline());
+
+      assertThatThrownBy(() -> former.readCatalogVersion("founding"))
+          .hasMessageContaining("former primary");
+    }
+  }
+
+  @Test
+  @Order(4)
+  @ExpectedToFail(
+      value = "no function tells the timeline of either server",
+      withExceptions = AssertionError.class)
+  void formerPrimaryIsRefusedWithoutAReadableTimeline() throws DatabaseException {
+    for (int port : List.of(server.getPort(), standby.getPort())) {
+      runSql(createUrl(port), "ALTER FUNCTION pg_control_checkpoint RENAME TO unavailable_control");
+    }
+    try (PostgresDatabase promoted = new PostgresDatabase(createUrl(standby.getPort()), "test");
+        PostgresDatabase former = new PostgresDatabase(createUrl(server.getPort()), "test")) {
+      promoted.readCatalogVersion("founding");
+      Optional.ofNullable(promoted.findTimeline()).ifPresent(former::raiseMinTimeline);
 
       assertThatThrownBy(() -> former.readCatalogVersion("founding"))
           .hasMessageContaining("former primary");

@@ -283,6 +283,23 @@ class IndexTest {
     assertThat(phantom.isWaiting()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writerSkipsOnlyItsOwnLocksOfADroppedIndex(boolean isWriterFirst) {
+    changeSchema(ADDITION);
+    Transaction earlier = shard.begin().execute(lookUp(5), lookUp(6));
+    Transaction later = shard.begin().execute(lookUp(7), lookUp(8));
+    Transaction writer = isWriterFirst ? earlier : later;
+    Transaction reader = (isWriterFirst ? later : earlier).prepare(putEvent("read"));
+    changeSchema(DROP);
+
+    assertThat(writer.execute(putDepot(1, 5)).isWaiting()).isTrue();
+    reader.commit();
+
+    assertThat(writer.isWaiting()).isFalse();
+    assertThat(writer.getResults()).hasSize(1);
+  }
+
   /** R113. */
   @Test
   void successorWaitsForTheCatalogOfABuiltIndex() {

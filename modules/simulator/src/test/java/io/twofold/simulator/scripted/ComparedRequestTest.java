@@ -13,6 +13,8 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
+import io.twofold.simulation.CrashMode;
+import io.twofold.simulator.Host;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -88,6 +90,26 @@ final class ComparedRequestTest extends ScriptedCluster {
     assertThat(waitFor(submit(ID, earlier)).isCommitted()).isTrue();
 
     Reply resend = waitFor(submit(ID, zeros));
+
+    assertAll(() -> assertThat(resend.status()).isEqualTo(Status.COMMITTED));
+  }
+
+  /** The resend has the operations that a node of release 0.6.0 makes of the same JSON text. */
+  @Test
+  @ExpectedToFail(
+      value = "values7-3: release 0.6.0 binds the JSON parameter -0.0 as a float64",
+      withExceptions = MultipleFailuresError.class)
+  void negativeZeroOfAnEarlierReleaseMatchesAZeroBeforeTheFinalization() {
+    bootCluster(StoreKind.DOCUMENTS);
+    for (Host host : cluster.hosts()) {
+      host.machine().installRelease(6);
+      host.machine().restart(CrashMode.PROCESS_KILL);
+    }
+    createTallies();
+    Value zero = Value.of(new BigDecimal("-0.0"));
+    assertThat(waitFor(submit(ID, createSet("p", zero))).isCommitted()).isTrue();
+
+    Reply resend = waitFor(submit(ID, createSet("p", Value.of(-0.0))));
 
     assertAll(() -> assertThat(resend.status()).isEqualTo(Status.COMMITTED));
   }

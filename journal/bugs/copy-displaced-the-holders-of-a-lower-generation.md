@@ -10,6 +10,8 @@
 
 **Rejected.** Checking only at the renewals: the copy halted, but had replayed its row within that second.
 
-**Tests.** `NodeLeaseTest.laterGenerationFromAnotherServerDisplacesNoHolder` and `newConnectionIsNotUsedUntilItsServerHasShownTheLease`. A copy no longer takes its own server by itself, so the script needs `accept-move` in the copy.
+**Tests.** `NodeLeaseTest.laterGenerationFromAnotherServerDisplacesNoHolder` and `newConnectionIsNotUsedUntilItsServerHasShownTheLease`.
+
+**On real processes.** A copy no longer takes its own server by itself, so the tester's script needs `accept-move` in the copy. With that the originals halt in 0.6.0. At `1dbd3c6e` the copy halts, and the row is unchanged.
 
 **Cost.** One poll for each new connection. After a failover to a standby whose records predate the last reboot of all nodes, the cluster waits for the timeout.

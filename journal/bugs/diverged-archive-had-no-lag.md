@@ -10,4 +10,6 @@
 
 **Tests.** `ArchiveTest.oldDiskWhoseLogIsDiscardedDoesNotContinueTheArchive`, `newLeaderThatCannotReadTheStoreKnowsTheLag`.
 
+**On real processes.** The tester's script demanded a healthy cluster after the divergence, which [now stops it](cluster-served-after-its-archive-diverged.md). Without that demand it reads a lag of 0 from 0.6.0, and of 47 s from `1dbd3c6e`.
+
 **Cost.** None.

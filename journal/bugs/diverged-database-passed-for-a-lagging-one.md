@@ -10,4 +10,6 @@
 
 **Tests.** `DivergedDatabaseTest`.
 
+**On real processes.** The tester's script needs `accept-move` in the copy, which no longer takes the clone by itself. With that 0.6.0 serves the copy's row, and `1dbd3c6e` stops the shard.
+
 **Cost.** Batch numbers in messages are large. A copy passes if its fence is a number that the original has issued: about 1 in 68,000 for a million batches since they parted. A shard can have about 2^27 leaders.

@@ -11,4 +11,6 @@ The replay waits, with the violation in `status`, and starts once that is remove
 
 **Tests.** In `DeferredWritesTest`: `replayWaitsUntilAnOlderCollectionCanBeManaged` and `olderStateThatNoReplayCanRepairIsNotServed`.
 
+**On real processes.** The tester's script used a state from before an attachment, which stops the shard again. With a created collection instead, the TTL index deletes the commit at `afd53a87`. At `1dbd3c6e` `status` names the index, and both collections have their commits once it is dropped.
+
 **Cost.** A violation delays all collections of the database's shards, since a registration covers a whole catalog.

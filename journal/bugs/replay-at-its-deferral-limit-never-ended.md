@@ -10,4 +10,6 @@
 
 **Test.** `DeferredWritesTest.replayAtItsDeferralLimitContinuesAfterTheAcceptance`.
 
+**On real processes.** The tester's script used a state from before an attachment, which stops the shard again. With a foreign write to the older state instead, and the same 24,000 documents, the replay never ends at `afd53a87`. At `1dbd3c6e` both collections serve after the acceptance.
+
 **Cost.** None.

@@ -33,10 +33,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
-import io.twofold.model.Catalog;
 import org.junitpioneer.jupiter.StdErr;
 import org.junitpioneer.jupiter.StdIo;
+import org.opentest4j.MultipleFailuresError;
 
 /** Imports into attached tables. All tests share one database and one cluster. */
 @Timeout(120)
@@ -445,7 +444,8 @@ class AttachedImportTest {
   void lineAfterTheFirstFullTransactionOfItsKeyIsChecked() throws IOException, SQLException {
     attachTable("CREATE TABLE t (id int8 PRIMARY KEY, note text, tags jsonb)");
 
-    replaceRows("id,note,tags\n" + "1,%s,{}\n".formatted("€".repeat(300_000)).repeat(40) + "1,x,{\n")
+    replaceRows(
+            "id,note,tags\n" + "1,%s,{}\n".formatted("€".repeat(300_000)).repeat(40) + "1,x,{\n")
         .assertFailure("line 42", "written nothing");
 
     assertThat(listValues("id")).isEmpty();

@@ -22,8 +22,8 @@ record StatusProbe(EventLoop loop, ClientOptions options) {
 
   /**
    * Replaces the status of a removed node with that of the first member that answers, whose address
-   * goes to {@code onMemberFound}. Completes with {@code status} if none does. That of an
-   * isolated member is replaced only from one of the client's given addresses.
+   * goes to {@code onMemberFound}. Completes with {@code status} if none does. That of an isolated
+   * member is replaced only from one of the client's given addresses.
    */
   CompletableFuture<ClusterStatus> replaceIfFromRemovedNode(
       ClusterStatus status, Consumer<String> onMemberFound) {
@@ -64,7 +64,8 @@ record StatusProbe(EventLoop loop, ClientOptions options) {
 
   private long computeTimeoutMs(String address) {
     return options.addresses().contains(address)
-        ? Math.max(PROBE_TIMEOUT_MS, Math.min(GIVEN_ADDRESS_TIMEOUT_MS, options.timeout().toMillis() / 2))
+        ? Math.max(
+            PROBE_TIMEOUT_MS, Math.min(GIVEN_ADDRESS_TIMEOUT_MS, options.timeout().toMillis() / 2))
         : PROBE_TIMEOUT_MS;
   }
 

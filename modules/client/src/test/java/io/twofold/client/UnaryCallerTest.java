@@ -4,23 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
+import io.twofold.api.GrpcErrors;
 import io.twofold.api.v1.Proto;
 import io.twofold.api.v1.TwofoldGrpc;
-import io.grpc.MethodDescriptor;
-import io.twofold.api.GrpcErrors;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.util.function.Function;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -122,9 +122,10 @@ final class UnaryCallerTest {
     UnaryCaller caller =
         new UnaryCaller(ioThreads.next(), createOptions(addresses, Duration.ofMillis(400)));
     try {
-      return (TwofoldException) assertThat(sender.apply(caller).handle((response, failure) -> failure))
-          .succeedsWithin(Duration.ofSeconds(20))
-          .actual();
+      return (TwofoldException)
+          assertThat(sender.apply(caller).handle((response, failure) -> failure))
+              .succeedsWithin(Duration.ofSeconds(20))
+              .actual();
     } finally {
       caller.close();
       ioThreads.shutdownGracefully();

@@ -3,9 +3,9 @@ package io.twofold.coordinator.gateway;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.api.Requests;
+import io.twofold.api.wire.RequestView;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
-import io.twofold.api.wire.RequestView;
 import io.twofold.coordinator.outcome.Fingerprints;
 import io.twofold.coordinator.outcome.Outcome;
 import io.twofold.model.Catalog;
@@ -110,12 +110,14 @@ record FormerSchemaComparer(
             }));
   }
 
-  private void compareUnderNext(ClientCall call, Iterator<Catalog> catalogs, boolean needsStrongHash, Reply conflict) {
+  private void compareUnderNext(
+      ClientCall call, Iterator<Catalog> catalogs, boolean needsStrongHash, Reply conflict) {
     if (!catalogs.hasNext()) {
       compareWithImportedOutcome(call, conflict);
       return;
     }
-    Runnable onConflict = () -> timerLoop.execute(() -> compareUnderNext(call, catalogs, needsStrongHash, conflict));
+    Runnable onConflict =
+        () -> timerLoop.execute(() -> compareUnderNext(call, catalogs, needsStrongHash, conflict));
     CoordinatorRequest bound = tryBind(call, catalogs.next());
     // Without its id, a read would run.
     if (bound == null || bound.id() == null) {

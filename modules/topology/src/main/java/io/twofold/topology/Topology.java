@@ -89,6 +89,9 @@ public final class Topology {
   private final Administration administration;
   private @Nullable Listener listener;
 
+  /** That of this node's latest term as the metadata shard's leader. */
+  private volatile @Nullable MetadataService metadataService;
+
   /** {@code participantHosts} maps a store shard to the shard whose leader runs its participant. */
   public Topology(
       RelayingRuntime runtime,
@@ -269,7 +272,8 @@ public final class Topology {
             ClusterMetadata.createInitial(config),
             getEpoch().isSalvaged() ? getMetadata() : null,
             directory::getKnownTerm,
-            stored -> loop.execute(() -> cache.adoptIfNewer(stored)));
+            stored -> loop.execute(() -> cache.adoptIfNewer(stored)),
+            service -> metadataService = service);
   }
 
   /** Returns a Unix time in milliseconds that no minority of wrong clocks can put ahead. */
@@ -357,6 +361,10 @@ public final class Topology {
     maintenance.updateIfLeader(getMetadata());
     if (directory.getLiveLeaderNodeId(ShardId.METADATA) == runtime.nodeId()) {
       finalizer.commitIfConfirmed(getMetadata());
+      MetadataService service = metadataService;
+      if (service != null && !getEpoch().isSalvaged()) {
+        service.compareWithCopy(getMetadata(), bootstrap.getCoordinatorLoss()::onLostMember);
+      }
     }
     if (!requireNonNull(listener).hasMetadataReplica() && bootstrap.trySurveyPeers()) {
       health.setWarning(ShardId.METADATA, bootstrap.findSurveyStallReason());
@@ -367,7 +375,9 @@ public final class Topology {
   private final class MetadataObserver implements MetadataCache.Observer {
     @Override
     public boolean prepareAdoption(ClusterMetadata newer) {
-      if (addressCheck.haltIfOwnAddressDiffers(newer, loop)
+      // A version that lacks a member is from old disks, and would delete that member's replicas.
+      if ((newer.lacksMemberOf(getMetadata()) && !getEpoch().isSalvaged())
+          || addressCheck.haltIfOwnAddressDiffers(newer, loop)
           || identity.haltIfUnsupported(newer.state())) {
         return false;
       }
@@ -396,6 +406,11 @@ public final class Topology {
       runtime.setRevokedCertificates(getMetadata().listRemovedNodeNames());
       listener.onMetadata(getMetadata(), cache.isCurrent());
       queueHeartbeat();
+    }
+
+    @Override
+    public void onLostMember() {
+      bootstrap.getCoordinatorLoss().onLostMember();
     }
 
     @Override

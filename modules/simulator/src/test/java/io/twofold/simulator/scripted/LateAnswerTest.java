@@ -286,9 +286,6 @@ final class LateAnswerTest extends RecoverableCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "last9-1: the images do not know the added node, so they skip no terms",
-      withExceptions = MultipleFailuresError.class)
   void imagesOfAllFoundersStopWhenALaterMemberReturns() {
     nodeRoles = Collections.nCopies(3, List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT));
     startCluster(StoreKind.ROWS);

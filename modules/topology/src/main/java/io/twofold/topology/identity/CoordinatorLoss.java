@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells all nodes that a coordinator shard has resumed without a commit. It may have aborted that
- * transaction's prepares on intact shards, so no other coordinator may serve. Runs on the first
+ * transaction's prepares on intact shards, so no other coordinator may serve. The same holds for a
+ * metadata shard that has lost a member, with which no shard has compared its log. Runs on the first
  * loop. Release 0.6.0 ignores the notices.
  */
 public final class CoordinatorLoss {
@@ -99,6 +100,14 @@ public final class CoordinatorLoss {
           localShards.add(shard);
           sendNotices(shard);
         });
+  }
+
+  /**
+   * Reports that the metadata shard lacks a member. The caller repeats this at each heartbeat while
+   * it has the proof. Thread-safe.
+   */
+  public void onLostMember() {
+    loop.execute(() -> sendNotices(ShardId.METADATA));
   }
 
   /**

@@ -151,6 +151,15 @@ public record ClusterMetadata(
     return members.stream().anyMatch(member -> member.id() == nodeId);
   }
 
+  /**
+   * Returns whether {@code other} has a member that this version lacks, and so is no ancestor of
+   * it: even a removed member stays listed. A version without a founding id may be uncommitted.
+   */
+  public boolean lacksMemberOf(ClusterMetadata other) {
+    return other.state.hasFoundingId()
+        && !other.members.stream().map(Member::id).allMatch(this::hasMember);
+  }
+
   public List<Integer> listCurrentMemberIds() {
     return members.stream()
         .filter(member -> member.state() != NodeState.REMOVED)

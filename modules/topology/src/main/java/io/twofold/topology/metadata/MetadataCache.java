@@ -19,6 +19,9 @@ public final class MetadataCache {
     void onChanged();
 
     void onStored();
+
+    /** Another node's copy is no newer than this one, but has a member that this one lacks. */
+    void onLostMember();
   }
 
   private static final int REQUEST_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 1;
@@ -44,7 +47,7 @@ public final class MetadataCache {
   }
 
   public void start() {
-    exchange.listen(this::adoptIfNewer);
+    exchange.listen(this::onPeerCopy);
     observer.onChanged();
     confirmMetadata();
   }
@@ -74,12 +77,26 @@ public final class MetadataCache {
     hasRequestedCopy = false;
   }
 
-  /** Asks a peer for its copy if that is newer, at most once in a heartbeat interval. */
+  /**
+   * Asks a peer for its copy if that is newer, at most once in a heartbeat interval. Also asks a
+   * node that has a copy and is no member, since the shard may have lost its addition.
+   */
   public void onPeerVersion(int nodeId, long version) {
-    if (version > getMetadata().version() && !hasRequestedCopy) {
-      hasRequestedCopy = true;
+    if (version > getMetadata().version()) {
+      if (!hasRequestedCopy) {
+        hasRequestedCopy = true;
+        exchange.requestCopy(nodeId);
+      }
+    } else if (version > 0 && !getMetadata().hasMember(nodeId)) {
       exchange.requestCopy(nodeId);
     }
+  }
+
+  private void onPeerCopy(ClusterMetadata peerCopy) {
+    if (peerCopy.version() <= getMetadata().version() && getMetadata().lacksMemberOf(peerCopy)) {
+      observer.onLostMember();
+    }
+    adoptIfNewer(peerCopy);
   }
 
   public void adoptIfNewer(ClusterMetadata candidate) {

@@ -30,7 +30,8 @@ public final class MetadataService {
 
   private final ToLongFunction<ShardId> leaderTerms;
   private final Consumer<ClusterMetadata> observer;
-  private ClusterMetadata current;
+  private volatile ClusterMetadata current;
+  private boolean hasLostCommit;
 
   private MetadataService(
       ReplicatedStore store,
@@ -45,12 +46,14 @@ public final class MetadataService {
     this.current = current;
   }
 
+  /** {@code onStarted} gets the service once it has read the register. */
   public static void start(
       ReplicatedStore store,
       ClusterMetadata initial,
       @Nullable ClusterMetadata salvagedCopy,
       ToLongFunction<ShardId> leaderTerms,
-      Consumer<ClusterMetadata> observer) {
+      Consumer<ClusterMetadata> observer,
+      Consumer<MetadataService> onStarted) {
     loadMetadata(
         store,
         initial,
@@ -63,7 +66,27 @@ public final class MetadataService {
           RpcServer.register(
               store.loop(), Endpoint.METADATA.getAddress(ShardId.METADATA), service::onRequest);
           observer.accept(stored);
+          onStarted.accept(service);
         });
+  }
+
+  /**
+   * Runs {@code onLoss} if the shard has lost the addition of a member of {@code copy}, and then
+   * ignores all proposals. A copy is committed, so a leader that is confirmed later must have its
+   * members. Thread-safe.
+   */
+  public void compareWithCopy(ClusterMetadata copy, Runnable onLoss) {
+    // The former replicas of a shard that has moved show nothing about the present ones.
+    if (!current.lacksMemberOf(copy)
+        || copy.hasMovedFrom(ShardId.METADATA, store.loop().nodeId())) {
+      return;
+    }
+    Runnable onConfirmed =
+        () -> {
+          hasLostCommit = true;
+          onLoss.run();
+        };
+    store.loop().execute(() -> store.confirmLeadership(onConfirmed));
   }
 
   private static void loadMetadata(
@@ -93,6 +116,9 @@ public final class MetadataService {
             ? MetadataCodec.decodeMetadata(
                 request, List.of(codec.describeCatalog(current.catalog())))
             : null;
+    if (proposal != null && hasLostCommit) {
+      return;
+    }
     if (proposal != null && proposal.version() == current.version() + 1) {
 
       commitMetadata(proposal);

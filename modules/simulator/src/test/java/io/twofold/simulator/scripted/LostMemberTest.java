@@ -1,0 +1,171 @@
+package io.twofold.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
+
+import io.twofold.model.ClusterChange;
+import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardId;
+import io.twofold.simulation.CrashMode;
+import io.twofold.simulator.Host;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/** The founders start on images from before a node was added, and that node reaches them later. */
+final class LostMemberTest extends RecoverableCluster {
+  private static final List<Integer> FOUNDER_IDS = List.of(0, 1, 2);
+
+  private List<Host.Image> currentImages;
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 0", "false, 12", "true, 12"})
+  void imagesStopUntilTheCurrentDisksReturn(boolean isMemberRunning, int imageChangeCount) {
+    runImagesWithoutMember(isMemberRunning);
+    createCollections(imageChangeCount);
+
+    connectMember(isMemberRunning);
+
+    assertThat(tryReadCounts(first)).isEmpty();
+    assertThat(getNodeWarnings(getHost(0), getHost(0))).contains("has lost a commit");
+    stopAllNodes();
+    startAllNodes();
+    world.runFor(10_000);
+    assertThat(tryReadCounts(first)).isEmpty();
+
+    stopAllNodes();
+    FOUNDER_IDS.forEach(nodeId -> getHost(nodeId).restoreImage(currentImages.get(nodeId)));
+    startAllNodes();
+    world.runFor(10_000);
+    assertThat(tryReadCounts(first, second)).containsExactly(1L, 1L);
+    createCollections(1);
+  }
+
+  @Test
+  void addingTheMemberAgainResumesNoImage() {
+    runImagesWithoutMember(false);
+    connectMember(false);
+
+    var _ =
+        getService()
+            .changeCluster(new ClusterChange.AddNodes(List.of(getHost(3).config().toNewNode())));
+    world.runFor(15_000);
+
+    assertThat(tryReadCounts(first)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 12})
+  void stoppedImagesCanBeSalvaged(int imageChangeCount) throws Exception {
+    runImagesWithoutMember(false);
+    createCollections(imageChangeCount);
+    connectMember(false);
+
+    salvageWithout();
+
+    takeBackup("salvaged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30})
+  void imagesOfDrainedFoundersStopNoCurrentNode(int imageChangeCount) {
+    startThreeNodes();
+    List<Host.Image> images = takeImages(3);
+    addNodes(3, ALL_ROLES);
+    drainFounders();
+    commit(first.increment(), second.increment());
+    network.partition(FOUNDER_IDS, List.of(3, 4, 5));
+    rebootOnImages(images);
+    createCollections(imageChangeCount);
+
+    network.heal();
+    world.runFor(2_000);
+
+    assertThat(getNodeWarnings(getHost(3), getHost(3))).doesNotContain("has lost a commit");
+    assertThat(callGateway(getHost(3), createOneShot(createId(), 2_000, first.read())).results())
+        .map(Tally::parseCount)
+        .containsExactly(1L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "last9-1: the metadata shard has moved, so no leader lacks a member",
+      withExceptions = MultipleFailuresError.class)
+  void imagesOfStoreNodesStopWhenTheLaterCoordinatorsReturn() {
+    startCluster(StoreKind.ROWS);
+    List<Host.Image> images = takeImages(9);
+    addNodes(3, List.of(Role.COORDINATOR));
+    drainFounders();
+    commit(first.increment(), second.increment());
+    world.runFor(1_000);
+    stopAllNodes();
+    rebootOnImages(images);
+
+    startAllNodes();
+    world.runFor(10_000);
+
+    List<Long> counts = tryReadCounts(first);
+    assertAll(() -> assertThat(counts).doesNotContain(0L));
+  }
+
+  private void runImagesWithoutMember(boolean isMemberRunning) {
+    startThreeNodes();
+    List<Host.Image> images = takeImages(3);
+    addNodes(1, ALL_ROLES);
+    commit(first.increment(), second.increment());
+    world.runFor(1_000);
+    if (isMemberRunning) {
+      network.partition(FOUNDER_IDS, List.of(3));
+    } else {
+      getHost(3).machine().crash(CrashMode.POWER_LOSS);
+    }
+    currentImages = takeImages(3);
+    rebootOnImages(images);
+    assertThat(tryReadCounts(first)).containsExactly(0L);
+  }
+
+  private void connectMember(boolean isMemberRunning) {
+    if (isMemberRunning) {
+      network.heal();
+    } else {
+      getHost(3).machine().start();
+    }
+    world.runFor(2_000);
+  }
+
+  /** Returns the images of the first {@code nodeCount} nodes. */
+  private List<Host.Image> takeImages(int nodeCount) {
+    return cluster.hosts().stream().limit(nodeCount).map(Host::takeImage).toList();
+  }
+
+  private void rebootOnImages(List<Host.Image> images) {
+    List<Host> hosts = cluster.hosts().subList(0, images.size());
+    hosts.forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
+    hosts.forEach(host -> host.restoreImage(images.get(host.id())));
+    hosts.forEach(host -> host.machine().start());
+    world.runFor(10_000);
+  }
+
+  private void drainFounders() {
+    waitFor(
+        getService()
+            .changeCluster(new ClusterChange.DrainNodes(List.of("node-0", "node-1", "node-2"))));
+    cluster.waitUntilSettled();
+  }
+
+  /** Raises the version of the metadata by at least {@code count}. */
+  private void createCollections(int count) {
+    for (int index = 0; index < count; index++) {
+      waitFor(
+          getHost(0).node().cluster().changeSchema(new SchemaChange.CreateCollection("c" + index)));
+    }
+  }
+}

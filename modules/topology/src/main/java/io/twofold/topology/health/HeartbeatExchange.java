@@ -10,6 +10,7 @@ import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.Member;
 import io.twofold.topology.metadata.MetadataCache;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 
@@ -26,6 +27,7 @@ public final class HeartbeatExchange {
   private final MetadataCache cache;
   private final LongFunction<Heartbeat> heartbeatFactory;
   private final IntPredicate isExpelled;
+  private final BooleanSupplier isSalvaged;
   private long incarnation;
   private boolean isHeartbeatQueued;
 
@@ -36,13 +38,15 @@ public final class HeartbeatExchange {
       LeaderDirectory leaders,
       MetadataCache cache,
       LongFunction<Heartbeat> heartbeatFactory,
-      IntPredicate isExpelled) {
+      IntPredicate isExpelled,
+      BooleanSupplier isSalvaged) {
     this.loop = loop;
     this.peers = peers;
     this.leaders = leaders;
     this.cache = cache;
     this.heartbeatFactory = heartbeatFactory;
     this.isExpelled = isExpelled;
+    this.isSalvaged = isSalvaged;
   }
 
   public void start() {
@@ -101,10 +105,23 @@ public final class HeartbeatExchange {
   private void onHeartbeat(int senderNodeId, Heartbeat heartbeat) {
     peers.onHeartbeat(senderNodeId, heartbeat);
     if (isTrusted(senderNodeId)) {
-      heartbeat
-          .leaderships()
-          .forEach(leadership -> leaders.onAnnouncement(senderNodeId, leadership));
+      for (Heartbeat.Leadership leadership : heartbeat.leaderships()) {
+        if (!isFormerHolder(senderNodeId, heartbeat, leadership.shard())) {
+          leaders.onAnnouncement(senderNodeId, leadership);
+        }
+      }
       cache.onPeerVersion(senderNodeId, heartbeat.metadataVersion());
     }
+  }
+
+  /**
+   * Former holders on old images may lead in a higher term than the present ones, which would hide
+   * those for good. A salvaged shard is led wherever its newest log is.
+   */
+  private boolean isFormerHolder(int senderNodeId, Heartbeat heartbeat, ShardId shard) {
+    ClusterMetadata metadata = cache.getMetadata();
+    return heartbeat.metadataVersion() <= metadata.version()
+        && metadata.hasMovedFrom(shard, senderNodeId)
+        && !isSalvaged.getAsBoolean();
   }
 }

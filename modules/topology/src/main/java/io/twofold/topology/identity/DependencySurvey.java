@@ -127,7 +127,7 @@ final class DependencySurvey {
 
   /** Release 0.6.0 sends and reads only the positions. */
   private static void encodeAnswer(List<ReplicaReport> reports, ByteWriter writer) {
-    writer.writeBytes(RecordedPositions.of(reports).toBytes());
+    writer.writeBytes(RecordedPositions.ofWithoutSealIndexes(reports).toBytes());
     List<ReplicaReport> nonEmpty =
         reports.stream().filter(report -> !report.log().isEmpty()).toList();
     writer.writeList(nonEmpty, (report, output) -> output.writeVarint(report.shard().code()));

@@ -27,17 +27,35 @@ final class RecordedPositions implements Message {
     return merged;
   }
 
+  /**
+   * Like {@link #of}, but keeps only the term of a split's seal, which the metadata shard records
+   * (R91). It is the only position that may have committed after its term, and so may lie within
+   * the term gap of a deposed leader.
+   */
+  static RecordedPositions ofWithoutSealIndexes(List<ReplicaReport> reports) {
+    RecordedPositions merged = new RecordedPositions();
+    for (ReplicaReport report : reports) {
+      boolean hasSeals = report.shard().equals(ShardId.METADATA);
+      Dependencies.forEachPosition(
+          report.dependencies(),
+          (position, shardCode) ->
+              merged.addPosition(
+                  hasSeals ? new LogPosition(position.term(), 0) : position, shardCode));
+    }
+    return merged;
+  }
+
   void mergeChunks(byte[] chunks) {
-    Dependencies.forEachPosition(
-        chunks,
-        (position, shardCode) -> {
-          NavigableMap<Long, LogPosition> terms =
-              termsByShardCode.computeIfAbsent(shardCode, _ -> new TreeMap<>());
-          terms.merge(position.term(), position, LogPosition::max);
-          if (terms.size() > MAX_TERM_COUNT) {
-            terms.pollFirstEntry();
-          }
-        });
+    Dependencies.forEachPosition(chunks, this::addPosition);
+  }
+
+  private void addPosition(LogPosition position, int shardCode) {
+    NavigableMap<Long, LogPosition> terms =
+        termsByShardCode.computeIfAbsent(shardCode, _ -> new TreeMap<>());
+    terms.merge(position.term(), position, LogPosition::max);
+    if (terms.size() > MAX_TERM_COUNT) {
+      terms.pollFirstEntry();
+    }
   }
 
   List<LogPosition> listPositions(ShardId shard) {

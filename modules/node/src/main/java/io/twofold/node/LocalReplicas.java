@@ -169,10 +169,14 @@ final class LocalReplicas implements Topology.Listener {
     onMetadata(topology.getMetadata(), topology.isMetadataCurrent());
   }
 
-  /** Returns whether no replica is missing, probing, below its floor or without a leader. */
+  /**
+   * Returns whether no replica is missing, probing, below its floor or without a leader. In a
+   * salvaged cluster no replica recovers, and an operator has accepted what they lack.
+   */
   boolean areAllRecovered() {
-    return topology.isMetadataCurrent()
-        && agents.values().stream().allMatch(ReplicaAgent::isRecovered);
+    return topology.getEpoch().isSalvaged()
+        || (topology.isMetadataCurrent()
+            && agents.values().stream().allMatch(ReplicaAgent::isRecovered));
   }
 
   List<ShardId> listShards() {

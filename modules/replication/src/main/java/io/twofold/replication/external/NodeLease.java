@@ -273,7 +273,8 @@ public final class NodeLease {
     State state = states.get(claimant.nodeId());
     if (isHeld()
         || state == null
-        || state.generation() != generation
+        || state.generation() == NO_GENERATION
+        || (state.generation() != generation && !isFormerDirectory(states))
         || LeaseHolder.haveSameDirectory(state.holder(), claimant.holder())) {
       predecessorState = null;
       isSuperseded = false;
@@ -293,14 +294,17 @@ public final class NodeLease {
    * a current majority. A sync marker can waive that, but a peer refutes it within the timeout.
    */
   private boolean observeFormerDirectory(Map<Integer, State> states, long startNanos) {
-    if (isMoveAccepted
-        || !new FormerDirectories(claimant.nodeId(), states).contains(claimant.holder())) {
+    if (isMoveAccepted || !isFormerDirectory(states)) {
       return false;
     }
     if (!areReplicasRecovered || !hasOwnOrPeerRecord(states, LeaseHolder::haveSameDirectory)) {
       unconfirmedNanos = startNanos;
     }
     return startNanos - unconfirmedNanos < TIMEOUT.toNanos();
+  }
+
+  private boolean isFormerDirectory(Map<Integer, State> states) {
+    return new FormerDirectories(claimant.nodeId(), states).contains(claimant.holder());
   }
 
   /**
@@ -371,11 +375,15 @@ public final class NodeLease {
         && tryWriteRecord(foundingId, claimant.nodeId(), states, generation)) {
       isProvisional = states.isEmpty();
       heldGeneration = generation;
+      boolean hasClusterMoved = isMoveAccepted && !isStarted;
       isMoveAccepted = false;
       observedStates = null;
       foreignRenewalCount = 0;
       timeout = TIMEOUT;
-      revokeFormerMembers(foundingId, states);
+      revokeRecords(
+          foundingId,
+          states,
+          hasClusterMoved ? id -> id != GENERATION_RECORD_ID : claimant.formerMemberCheck());
     }
   }
 
@@ -386,13 +394,17 @@ public final class NodeLease {
         || new FormerDirectories(claimant.nodeId(), states).tryAdd(store, foundingId, replaced);
   }
 
-  /** An old image of a removed node does not know of its removal, and would join by its record. */
-  private void revokeFormerMembers(String foundingId, Map<Integer, State> states) {
+  /**
+   * An old image of a removed node does not know of its removal, and would join by its record. And
+   * the records from before an accepted move of the cluster must supersede no former directory.
+   */
+  private void revokeRecords(
+      String foundingId, Map<Integer, State> states, IntPredicate isObsolete) {
     states.forEach(
         (nodeId, state) -> {
           if (nodeId != claimant.nodeId()
               && state.generation() != NO_GENERATION
-              && claimant.formerMemberCheck().test(nodeId)) {
+              && isObsolete.test(nodeId)) {
             store.compareAndSet(
                 foundingId,
                 nodeId,

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeLeaseTest {
   private static final String FOUNDING_ID = "founding";
@@ -254,6 +255,33 @@ class NodeLeaseTest {
     }
 
     assertThat(store.states.get(7).holder()).isEqualTo(formatHolder("copy"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerDirectoryJoinsALaterGenerationOnlyIfAnOperatorStartedIt(boolean isMoveAccepted) {
+    original.requireHeld(FOUNDING_ID);
+    createLease(8, "peer", "original").requireHeld(FOUNDING_ID);
+    NodeLease moved = createLease(7, "copy", "peer");
+    NodeLease rebootedPeer = createLease(8, "rebooted");
+    moved.pollStore(FOUNDING_ID);
+    nowNanos += NodeLease.TIMEOUT.toNanos();
+    moved.requireHeld(FOUNDING_ID);
+    assertRefused(rebootedPeer);
+    nowNanos += NodeLease.TIMEOUT.toNanos();
+    if (isMoveAccepted) {
+      rebootedPeer.tryAcceptMove(FOUNDING_ID);
+    }
+    rebootedPeer.requireHeld(FOUNDING_ID);
+
+    NodeLease former = createLease(7, "original", "rebooted");
+    former.pollStore(FOUNDING_ID);
+    assertThat(former.isHeld()).isEqualTo(isMoveAccepted);
+    assertThat(former.isSuperseded()).isEqualTo(!isMoveAccepted);
+
+    former.setReplicasRecovered(true);
+    nowNanos += NodeLease.TIMEOUT.toNanos();
+    former.requireHeld(FOUNDING_ID);
   }
 
   @Test

@@ -192,6 +192,18 @@ final class IsolatedCopyTest extends ScriptedCluster {
   }
 
   @Test
+  void clusterThatMovesBackServesOnceAnOperatorAcceptsThatOnOneNode() throws IOException {
+    for (String path : List.of("/moved", "/data")) {
+      crashHosts(cluster.hosts(), CrashMode.POWER_LOSS);
+      cluster.hosts().forEach(host -> host.setDirectoryPath(path));
+      startHosts(cluster.hosts());
+      getGateway().machine().disk().open(NodeLease.ACCEPT_MOVE_FILE_NAME).close();
+      world.runFor(12_000);
+      assertOriginalIsIntact();
+    }
+  }
+
+  @Test
   void nodesMoveAndMoveBackAsSoonAsTheClusterIsSettled() {
     for (String path : List.of("/moved", "/data")) {
       for (Host host : cluster.hosts()) {

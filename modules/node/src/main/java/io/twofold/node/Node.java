@@ -389,6 +389,15 @@ public final class Node implements AutoCloseable {
         || topology.getMetadata().listRemovedNodeIds().contains(nodeId);
   }
 
+  /** Returns the voters of each shard that this node shares with others, unless it is salvaged. */
+  List<List<Integer>> listVoterSets() {
+    return topology.getMetadata().placement().values().stream()
+        .map(placement -> placement.replicas())
+        .filter(voters -> voters.size() > 1 && voters.contains(firstLoop.nodeId()))
+        .filter(_ -> !topology.getEpoch().isSalvaged())
+        .toList();
+  }
+
   /** See {@link io.twofold.topology.identity.ReplicaBootstrap#setCopyCheck}. */
   void setCopyCheck(Supplier<@Nullable String> check) {
     topology.getBootstrap().setCopyCheck(check);

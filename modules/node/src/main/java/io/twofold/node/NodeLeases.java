@@ -10,10 +10,10 @@ import io.twofold.topology.ChecksummedFile;
 import io.twofold.topology.identity.ClusterIdentityException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -29,9 +29,6 @@ public final class NodeLeases implements NodeLease.Registry {
   private static final int HOLDER_REQUEST_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 56;
   private static final int HOLDER_RESPONSE_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 57;
   private static final long ACQUISITION_INTERVAL_MS = 250;
-
-  /** For how long a database that does not answer delays the replicas that resume without proof. */
-  private static final Duration FIRST_POLL_TIMEOUT = Duration.ofSeconds(2);
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
@@ -90,6 +87,9 @@ public final class NodeLeases implements NodeLease.Registry {
     }
     long startNanos = nanoClock.getAsLong();
     node.setCopyCheck(() -> findCopySuspicion(startNanos));
+    for (NodeLease lease : leases) {
+      lease.setVoterHolders(() -> node.listVoterSets().stream().map(this::mapHolders).toList());
+    }
     Executor worker = runtime.createWorker("node-lease", leases.size());
     loop.execute(
         () -> {
@@ -110,7 +110,7 @@ public final class NodeLeases implements NodeLease.Registry {
               + " If it has moved back with all of its data, create the file %s in it")
           .formatted(NodeLease.ACCEPT_MOVE_FILE_NAME);
     }
-    boolean isAwaitingFirstPoll = nanoClock.getAsLong() - startNanos < FIRST_POLL_TIMEOUT.toNanos();
+    boolean isAwaitingFirstPoll = nanoClock.getAsLong() - startNanos < NodeLease.FIRST_POLL_TIMEOUT.toNanos();
     return leases.stream()
             .anyMatch(lease -> lease.hasPolled() ? lease.mayBeCopy() : isAwaitingFirstPoll)
         ? "checking that no other data directory renews this node's lease on the databases"
@@ -122,6 +122,15 @@ public final class NodeLeases implements NodeLease.Registry {
     loop.execute(
         () -> runtime.getPeerIdentities().keySet().stream().sorted().forEach(this::requestHolder));
     return List.copyOf(peerHolders.values());
+  }
+
+  private Map<Integer, String> mapHolders(List<Integer> nodeIds) {
+    Map<Integer, String> holders = new TreeMap<>();
+    for (int nodeId : nodeIds) {
+      holders.put(
+          nodeId, nodeId == runtime.nodeId() ? holder : peerHolders.getOrDefault(nodeId, ""));
+    }
+    return holders;
   }
 
   private void requestHolder(int nodeId) {

@@ -19,6 +19,15 @@ record FormerDirectories(int nodeId, Map<Integer, State> states) {
         .anyMatch(state -> LeaseHolder.haveSameDirectory(state.holder(), holder));
   }
 
+  /** Returns whether the node has left the directory of {@code holder}, and has not returned. */
+  boolean isSuperseded(String holder) {
+    State state = states.get(nodeId);
+    return state != null
+        && state.generation() != NodeLease.NO_GENERATION
+        && !LeaseHolder.haveSameDirectory(state.holder(), holder)
+        && contains(holder);
+  }
+
   /** Stores the directory of the node's record {@code replaced} in place of the oldest one. */
   boolean tryAdd(NodeLease.Store store, String foundingId, State replaced) {
     if (contains(replaced.holder())) {

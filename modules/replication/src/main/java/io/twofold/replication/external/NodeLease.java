@@ -34,6 +34,9 @@ public final class NodeLease {
   /** Applies after a failed call, since the holders may need several timeouts to reconnect. */
   public static final Duration TIMEOUT_AFTER_FAILURE = Duration.ofSeconds(15);
 
+  /** For how long a database that does not answer delays the replicas that resume without proof. */
+  public static final Duration FIRST_POLL_TIMEOUT = Duration.ofSeconds(2);
+
   /** The node id of the record whose compare-and-set starts a generation. */
   public static final int GENERATION_RECORD_ID = -1;
 
@@ -127,6 +130,12 @@ public final class NodeLease {
   /** The last poll at which a former directory lacked a peer's record or a recovered replica. */
   private long unconfirmedNanos;
 
+  private final long createdNanos;
+
+  /** Whether a poll has read the records before any replica could resume without proof. */
+  private boolean hasReadAtStart;
+
+  private volatile Supplier<List<Map<Integer, String>>> voterHolders = List::of;
   private volatile boolean areReplicasRecovered;
   private boolean isMoveAccepted;
   private boolean hasLastPollFailed;
@@ -143,7 +152,8 @@ public final class NodeLease {
     this.store = store;
     this.claimant = claimant;
     this.nanoClock = nanoClock;
-    this.unconfirmedNanos = nanoClock.getAsLong();
+    this.createdNanos = nanoClock.getAsLong();
+    this.unconfirmedNanos = createdNanos;
   }
 
   public boolean isHeld() {
@@ -168,6 +178,14 @@ public final class NodeLease {
   /** Sets whether each of the node's replicas has recovered and knows a leader. */
   public void setReplicasRecovered(boolean areRecovered) {
     areReplicasRecovered = areRecovered;
+  }
+
+  /**
+   * {@code supplier} returns, for each replicated shard of this node, the holder of each voter by
+   * node id, which is empty if unknown.
+   */
+  public void setVoterHolders(Supplier<List<Map<Integer, String>>> supplier) {
+    voterHolders = supplier;
   }
 
   /**
@@ -227,7 +245,17 @@ public final class NodeLease {
       Map<Integer, State> states = store.readStates(foundingId);
       long generation = findGeneration(states);
       isRecordContested = observePredecessor(states, generation, startNanos);
-      if (states.isEmpty()) {
+      hasReadAtStart |=
+          pollCount == 0 && nanoClock.getAsLong() - createdNanos < FIRST_POLL_TIMEOUT.toNanos();
+      List<Integer> supersededIds =
+          isHeld() || hasReadAtStart || isMoveAccepted ? List.of() : findSupersededMajority(states);
+      if (!supersededIds.isEmpty()) {
+        problem =
+            TwofoldException.unavailable(
+                ("nodes %s run in data directories that they have left, and may lack commits. If they"
+                        + " have moved back with all of their data, create the file %s in each")
+                    .formatted(supersededIds, ACCEPT_MOVE_FILE_NAME));
+      } else if (states.isEmpty()) {
         // The database may not record the cluster yet, or have lost the records in a failover.
         if (isHeld() || authority != Authority.NONE) {
           writeRecords(foundingId, states, Math.max(heldGeneration, 1));
@@ -273,7 +301,6 @@ public final class NodeLease {
     State state = states.get(claimant.nodeId());
     if (isHeld()
         || state == null
-        || state.generation() == NO_GENERATION
         || (state.generation() != generation && !isFormerDirectory(states))
         || LeaseHolder.haveSameDirectory(state.holder(), claimant.holder())) {
       predecessorState = null;
@@ -303,8 +330,27 @@ public final class NodeLease {
     return startNanos - unconfirmedNanos < TIMEOUT.toNanos();
   }
 
+  /**
+   * Returns the voters in former directories that are a majority of one of this node's shards, or
+   * none. They may have resumed that shard while the database did not answer.
+   */
+  private List<Integer> findSupersededMajority(Map<Integer, State> states) {
+    for (Map<Integer, String> holders : voterHolders.get()) {
+      List<Integer> supersededIds =
+          holders.keySet().stream()
+              .filter(id -> new FormerDirectories(id, states).isSuperseded(holders.get(id)))
+              .toList();
+      if (2 * supersededIds.size() > holders.size()) {
+        // Asks the peers again, since they may restart in their current directories.
+        var _ = claimant.peerHolders().get();
+        return supersededIds;
+      }
+    }
+    return List.of();
+  }
+
   private boolean isFormerDirectory(Map<Integer, State> states) {
-    return new FormerDirectories(claimant.nodeId(), states).contains(claimant.holder());
+    return new FormerDirectories(claimant.nodeId(), states).isSuperseded(claimant.holder());
   }
 
   /**

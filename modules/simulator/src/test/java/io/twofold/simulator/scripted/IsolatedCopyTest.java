@@ -159,36 +159,30 @@ final class IsolatedCopyTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "history7-3: only the databases name the former directories",
-      withExceptions = MultipleFailuresError.class)
   void formerDirectoriesThatStartDuringAnOutageOfTheDatabasesServeNoStaleRead() {
-    List<Host> unmoved = leaveNodesBehind();
-    world.runFor(2_000);
-    commit(first.increment());
-    crashHosts(cluster.hosts(), CrashMode.PROCESS_KILL);
-    List<Runnable> repairs =
-        List.of(
-            cluster.listRowDatabases().getFirst().failCalls(100),
-            cluster.getDocumentDatabase().failCalls(100));
-    startTwins(unmoved);
-    startHosts(copy.hosts());
-    copyWorld.runFor(5_000);
-    repairs.forEach(Runnable::run);
-    copyWorld.runFor(NodeLease.TIMEOUT_AFTER_FAILURE.toMillis() + 5_000);
+    startFormerDirectoriesDuringOutage();
 
-    CompletableFuture<Reply> read =
-        copy.listGateways()
-            .getFirst()
-            .node()
-            .transactions()
-            .submit(createOneShot(createId(), 2_000, first.read()));
-    while (!read.isDone()) {
-      world.runFor(STEP_MS);
-      copyWorld.runFor(STEP_MS);
-    }
+    Reply reply = readFromCopy();
 
-    assertAll(() -> assertThat(read.join().results()).map(Tally::parseCount).doesNotContain(1L));
+    assertThat(reply.results()).isEmpty();
+    assertThat(reply.error().message()).contains("nodes [3, 4] run in data directories");
+    crashHosts(copy.hosts(), CrashMode.POWER_LOSS);
+    startHosts(cluster.hosts());
+    world.runFor(8_000);
+    assertThat(readCounts(first)).containsExactly(2L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "history7-3: a restart forgets that the shard resumed during the outage",
+      withExceptions = MultipleFailuresError.class)
+  void formerDirectoriesThatRestartAfterAnOutageOfTheDatabasesServeNoStaleRead() {
+    startFormerDirectoriesDuringOutage();
+    copy.hosts().forEach(host -> host.machine().restart(CrashMode.PROCESS_KILL));
+
+    Reply reply = readFromCopy();
+
+    assertAll(() -> assertThat(reply.results()).map(Tally::parseCount).doesNotContain(1L));
   }
 
   @Test
@@ -220,6 +214,34 @@ final class IsolatedCopyTest extends ScriptedCluster {
       world.runFor(8_000);
       assertOriginalIsIntact();
     }
+  }
+
+  @Test
+  void majorityThatMovesBackDuringAnOutageServesOnceAnOperatorAcceptsIt() throws IOException {
+    List<Host> unmoved = leaveNodesBehind();
+    List<Host> moved = cluster.hosts().stream().filter(host -> !unmoved.contains(host)).toList();
+    crashHosts(moved, CrashMode.POWER_LOSS);
+    moved.forEach(host -> host.setDirectoryPath("/data"));
+    runDuringOutage(() -> startHosts(cluster.hosts()), world);
+
+    for (Host host : moved) {
+      host.machine().disk().open(NodeLease.ACCEPT_MOVE_FILE_NAME).close();
+    }
+    world.runFor(NodeLease.TIMEOUT_AFTER_FAILURE.toMillis() + 5_000);
+
+    assertOriginalIsIntact();
+  }
+
+  @Test
+  void movedClusterResumesAloneAfterARebootDuringAnOutage() {
+    leaveNodesBehind();
+    crashHosts(cluster.hosts(), CrashMode.POWER_LOSS);
+    cluster.hosts().get(3).setDirectoryPath("/data");
+
+    runDuringOutage(() -> startHosts(cluster.hosts()), world);
+    world.runFor(NodeLease.TIMEOUT_AFTER_FAILURE.toMillis() + 5_000);
+
+    assertOriginalIsIntact();
   }
 
   @Test
@@ -293,6 +315,47 @@ final class IsolatedCopyTest extends ScriptedCluster {
     world.runFor(2_000);
     crashHosts(unmoved, CrashMode.PROCESS_KILL);
     return unmoved;
+  }
+
+  /** The former directories and the unmoved nodes lack the second increment of {@link #first}. */
+  private void startFormerDirectoriesDuringOutage() {
+    List<Host> unmoved = leaveNodesBehind();
+    world.runFor(2_000);
+    commit(first.increment());
+    crashHosts(cluster.hosts(), CrashMode.PROCESS_KILL);
+    runDuringOutage(
+        () -> {
+          startTwins(unmoved);
+          startHosts(copy.hosts());
+        },
+        copyWorld);
+  }
+
+  /** Fails all calls to the databases during {@code action} and the next 5 s of its world. */
+  private void runDuringOutage(Runnable action, SimulatedWorld actionWorld) {
+    List<Runnable> repairs =
+        List.of(
+            cluster.listRowDatabases().getFirst().failCalls(100),
+            cluster.getDocumentDatabase().failCalls(100));
+    action.run();
+    actionWorld.runFor(5_000);
+    repairs.forEach(Runnable::run);
+  }
+
+  /** Reads {@link #first} once every timeout of the lease has passed. */
+  private Reply readFromCopy() {
+    copyWorld.runFor(NodeLease.TIMEOUT_AFTER_FAILURE.toMillis() + 5_000);
+    CompletableFuture<Reply> read =
+        copy.listGateways()
+            .getFirst()
+            .node()
+            .transactions()
+            .submit(createOneShot(createId(), 2_000, first.read()));
+    while (!read.isDone()) {
+      world.runFor(STEP_MS);
+      copyWorld.runFor(STEP_MS);
+    }
+    return read.join();
   }
 
   /** Makes the copy the former directories, beside the stopped {@code unmoved} nodes. */

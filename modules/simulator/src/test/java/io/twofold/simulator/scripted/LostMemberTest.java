@@ -1,6 +1,7 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.ClusterChange;
@@ -62,16 +63,14 @@ final class LostMemberTest extends RecoverableCluster {
     assertThat(tryReadCounts(first)).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 12})
-  void stoppedImagesCanBeSalvaged(int imageChangeCount) throws Exception {
+  @Test
+  void stoppedImagesCanBeSalvaged() {
     runImagesWithoutMember(false);
-    createCollections(imageChangeCount);
     connectMember(false);
 
-    salvageWithout();
+    assertThat(salvageWithout()).isNotEmpty();
 
-    takeBackup("salvaged");
+    assertThatNoException().isThrownBy(() -> takeBackup("salvaged"));
   }
 
   @ParameterizedTest

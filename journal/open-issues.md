@@ -7,11 +7,11 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 
 | Trigger | Name | Test |
 |---|---|---|
-| Former directories start beside an unmoved node while no database answers. | [`history7-3`](bugs/former-directories-served-while-the-moved-nodes-were-stopped.md) | `IsolatedCopyTest.formerDirectoriesThatStartDuringAnOutageOfTheDatabasesServeNoStaleRead` |
+| Former directories start beside an unmoved node while no database answers, and restart later, or that node had kept its lease. | [`history7-3`](bugs/former-directories-served-while-the-moved-nodes-were-stopped.md) | `IsolatedCopyTest.formerDirectoriesThatRestartAfterAnOutageOfTheDatabasesServeNoStaleRead` |
 | A table gets an expiry policy while most clocks have been ahead since the node's start, and the caller sends no correct time. | [`transfer6-10`](bugs/policy-under-a-fast-clock-deleted-fresh-rows.md) | `RecordExpiryTest.rowPolicyDeletesNoFreshRowAfterAStartUnderFastClocks` |
 | A cluster starts on old disks while its archive's store fails. | [`transfer6-11`](bugs/cluster-served-after-its-archive-diverged.md) | `ArchiveTest.clusterOnOldDisksServesNoStaleReadWhileTheStoreIsUnreachable` |
 | Most replicas start on old images, and a lost commit reaches its other voter only after that has answered them. | [`history6-1`](bugs/old-images-were-read-beside-a-shard-that-they-had-not-heard.md) | `LateAnswerTest.oldImagesServeNoHalfTransactionWhoseCommitReachesTheOtherVoterLater` |
-| All nodes start on images from before a node was added, which returns later. | [`last9-1`](bugs/images-of-all-founders-served-beside-a-later-member.md) | `LateAnswerTest.imagesOfAllFoundersStopWhenALaterMemberReturns` |
+| All nodes start on images from before the metadata shard moved to added nodes, which return later. | [`last9-1`](bugs/images-of-all-founders-served-beside-a-later-member.md) | `LostMemberTest.imagesOfStoreNodesStopWhenTheLaterCoordinatorsReturn` |
 | MongoDB returns to a state from before an attachment, a foreign write, a detachment or a split, or a former primary whose timeline the role cannot read starts again. | [Timelines](bugs/former-primary-without-wal-functions-was-used.md), [`transfer6-12`](bugs/state-before-an-attachment-stopped-every-collection.md) | `DeferredWritesTest.stateFromBeforeAnAttachmentStopsNoOtherCollection`, `ListedStandbyTest.formerPrimaryIsRefusedWithoutAReadableTimeline`. None for the other states, where the stop is the safe result |
 | A Java client or command of 0.3.0 or earlier is used. | [Row 1.12](documented-limits.md#1-lost-data-and-wrong-answers) | None: the faults are inside those released clients |
 | An expression replaces a MongoDB `long` past 32 bits with a result that fits 32 bits. | [Types of results](bugs/result-of-large-longs-became-an-int.md) | `MongoAttachmentTest.largeLongThatAnExpressionMakesSmallStaysALong` |

@@ -11,5 +11,9 @@
 | A move back to five replicas ends early after an unreported move to three. | [Fixed](../bugs/growth-after-an-unreported-reduction-ended-early.md) |
 | A node from a third zone leaves one zone a majority while another node is dead. | Refuted by a run of the present planner: `PlacementTest.nodeOfAThirdZoneLeavesNoZoneAMajorityWhileAnotherIsDead` |
 | A coordinator replica with outdated answers to its probe suspects a loss throughout a cut, so that each election stops the cluster for 3 s. | [Fixed](../bugs/outdated-probe-answers-stopped-the-cluster-at-each-election.md) |
-| A term gap outlasts the truncation of its entry, and then contains the position of a split's seal. | Not examined by a run. By reading, `ReplicaState.appendEntry` keeps such a gap, and the metadata's record of the later term normally hides the seal. |
+| A term gap outlasts the truncation of its entry, and then contains the position of a split's seal. | [Fixed](../bugs/gap-of-a-deposed-leader-contained-a-seal.md) |
+| A former directory is recognized only if its node's record has the latest generation. | [Fixed](../bugs/former-directory-joined-a-later-generation.md) |
+| A former directory never gets the lease in a salvaged cluster. | [Fixed](../bugs/salvaged-former-directory-got-no-lease.md) |
+| A node that has moved back lacks the lease while one of its shards has no leader. | No bug, by reading: nothing shows yet that it is current, and `accept-move` ends the wait. |
+| The metadata shard starts on old images that lack a schema change, but no member. | Not examined by a run. By reading, no node compares the versions; [why not](../bugs/images-of-all-founders-served-beside-a-later-member.md). |
 | A moved node counts as settled before it has its lease. | [Fixed](../bugs/moved-node-was-settled-without-its-lease.md) |

@@ -110,7 +110,8 @@ public final class NodeLeases implements NodeLease.Registry {
               + " If it has moved back with all of its data, create the file %s in it")
           .formatted(NodeLease.ACCEPT_MOVE_FILE_NAME);
     }
-    boolean isAwaitingFirstPoll = nanoClock.getAsLong() - startNanos < NodeLease.FIRST_POLL_TIMEOUT.toNanos();
+    boolean isAwaitingFirstPoll =
+        nanoClock.getAsLong() - startNanos < NodeLease.FIRST_POLL_TIMEOUT.toNanos();
     return leases.stream()
             .anyMatch(lease -> lease.hasPolled() ? lease.mayBeCopy() : isAwaitingFirstPoll)
         ? "checking that no other data directory renews this node's lease on the databases"

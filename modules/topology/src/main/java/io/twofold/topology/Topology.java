@@ -140,7 +140,13 @@ public final class Topology {
             this::getMetadata);
     heartbeats =
         new HeartbeatExchange(
-            loop, peers, directory, cache, this::createHeartbeat, recoveryMember::refusesNode, () -> getEpoch().isSalvaged());
+            loop,
+            peers,
+            directory,
+            cache,
+            this::createHeartbeat,
+            recoveryMember::refusesNode,
+            () -> getEpoch().isSalvaged());
     recoveryDriver = new RecoveryDriver(loop, config, identity, peers, this::getMetadata);
     ShardId documentHost = participantHosts.apply(ShardId.of(Role.DOCUMENT, 0));
     administration =

@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Tells all nodes that a coordinator shard has resumed without a commit. It may have aborted that
  * transaction's prepares on intact shards, so no other coordinator may serve. The same holds for a
- * metadata shard that has lost a member, with which no shard has compared its log. Runs on the first
- * loop. Release 0.6.0 ignores the notices.
+ * metadata shard that has lost a member, with which no shard has compared its log. Runs on the
+ * first loop. Release 0.6.0 ignores the notices.
  */
 public final class CoordinatorLoss {
   private static final Logger logger = LoggerFactory.getLogger(CoordinatorLoss.class);

@@ -338,7 +338,9 @@ public final class NodeLease {
     for (Map<Integer, String> holders : voterHolders.get()) {
       List<Integer> supersededIds =
           holders.keySet().stream()
-              .filter(id -> new FormerDirectories(id, states).isSuperseded(holders.get(id)))
+              .filter(
+                  id ->
+                      new FormerDirectories(id, states).isSuperseded(holders.getOrDefault(id, "")))
               .toList();
       if (2 * supersededIds.size() > holders.size()) {
         // Asks the peers again, since they may restart in their current directories.

@@ -6,8 +6,8 @@
 
 **Cause.** Each column had a copy of the labels, indexed or not, and `ComparedTypeRecorder` checked no limit.
 
-**Fix.** `EnumLabelLimits`. An attachment and the recorder add the labels of unindexed columns only while the catalog stays within 256 KiB, and those of indexed columns only within its limit. `add-index` first records the labels that it needs.
+**Fix.** `EnumLabelLimits`. An attachment and the recorder add the labels of unindexed columns only while the catalog stays within 256 KiB, and those of indexed columns only within its limit. `add-index` first records the labels that it needs. Its check of the limit counts the index's own copy of them, which the first fix had missed.
 
-**Test.** `SortKeyLimitTest.labelsOfUnindexedColumnsDoNotFillTheCatalog`.
+**Tests.** `SortKeyLimitTest.labelsOfUnindexedColumnsDoNotFillTheCatalog` and `CatalogLimitsTest.additionOfAnIndexCountsItsCopyOfTheEnumLabels`.
 
-**Cost.** An index orders an enum by its text, as in 0.6.0, if the labels do not fit, or if it is added to a restored or imported column whose labels were omitted. The check of `add-index` does not count the index's own copy of the labels, so the last one can exceed the limit by 4 KiB for each column.
+**Cost.** An index orders an enum by its text, as in 0.6.0, if the labels do not fit, or if it is added to a restored or imported column whose labels were omitted.

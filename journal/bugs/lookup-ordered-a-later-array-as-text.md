@@ -23,4 +23,5 @@ An order has at most twice its text's bytes and 100 more, so 16 columns still fi
 | `jsonb`, `citext` | PostgreSQL compares their strings by the database's collation, and no `COLLATE` clause applies to a `jsonb`. A shard encodes entries without the server, also in a restored copy, so it cannot have that order. An order of Twofold's own, with strings by code point, is possible. |
 | An array of `inet`, `cidr` or floats | An order of a fixed width takes 130 bytes for `::` and at least 8 for `1`. An array that 0.6.0 indexed would exceed the 5 KiB of an entry, and lose its row. It needs an order of variable width. |
 | An array of `interval` or `char(n)` | Equal values need one text in the entry, which must not be longer than any of their spellings. |
+| A range in a restored or imported table that is not written as PostgreSQL prints it | No server parses it, so `(1,5)` is ordered by those bounds and not as `[2,5)`. |
 | A range or another type of the user's, and an array of a domain | The catalog has only its name. |

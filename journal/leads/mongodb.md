@@ -29,3 +29,7 @@ Suspicions that testers of 0.6.0 had not proved, and later ones.
 | A MongoDB with slow commits hardly flushes. | [Fixed](../bugs/slow-commits-serialized-the-flushes.md) |
 | An older state has the owner's collection under a name that was created later. | [Fixed](../bugs/replay-served-the-owners-documents.md) |
 | An acceptance right after an unreported delete is reset, and may lose something. | [No bug](../bugs/immediate-acceptance-of-a-mongodb-repair-is-reset.md): it loses nothing. |
+| `{"$oid":"x"}` is an ordinary object in MongoDB, but is indexed among the object ids. | No bug: the first describes its storage. Both stores index a `$oid` with any string, in lower case, as the guide now says. `ScalarCodecTest` has such an id, and programs may look one up. |
+| A lookup has the former order between an acceptance and the record of its enum's labels. | [Fixed](../bugs/index-had-the-order-of-other-enum-labels.md) |
+| A resent lookup with a cursor from before the finalization does not repeat its results. | No bug: it says `results_omitted`, which `IndexSortTypeTest` checks. One that only reads runs again, and its cursor is INVALID, as the manual says. |
+| An index's copy of enum labels takes the catalog past its limit. | [Fixed](../bugs/enum-labels-filled-the-catalog.md) |

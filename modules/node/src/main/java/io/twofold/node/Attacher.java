@@ -135,14 +135,16 @@ record Attacher(
                   ? stores.attach(role, name).thenCompose(this::recordAttachment)
                   : requireFlushableRows(catalog)
                       .thenCompose(_ -> stores.reattach(role, catalog, name))
-                      .thenCompose(
-                          _ ->
-                              changer.commitChange(
-                                  request,
-                                  role == Role.ROW
-                                      ? new SchemaChange.AttachTable(name)
-                                      : new SchemaChange.AttachCollection(name)));
+                      .thenCompose(_ -> commitAcceptance(catalog));
             });
+  }
+
+  private CompletableFuture<Catalog> commitAcceptance(Catalog catalog) {
+    return role == Role.ROW
+        ? ComparedTypeRecorder.fetchLabelUpdate(changer, catalog.getTable(name))
+            .thenCompose(
+                update -> changer.commitChange(request, update, new SchemaChange.AttachTable(name)))
+        : changer.commitChange(request, new SchemaChange.AttachCollection(name));
   }
 
   /** An acceptance would serve unflushed rows that differ from what their flush stores. */

@@ -3,6 +3,7 @@ package io.twofold.node;
 import io.twofold.api.SchemaProtos;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.IndexSortTypes;
 import io.twofold.model.Limits;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TwofoldException;
@@ -41,7 +42,13 @@ public final class CatalogLimits {
         changed = EnumLabelLimits.limitLabels(catalog, changed, name, List.of());
       }
     }
-    int size = computeOwnSize(changed);
+    // The sort types of a new index have their own copy of an enum's labels.
+    int size =
+        computeOwnSize(
+            change instanceof SchemaChange.AddIndex add
+                    && EnumLabelLimits.hasLabels(changed.getTable(add.table()))
+                ? IndexSortTypes.updateIndexes(changed, changed.version())
+                : changed);
     if (size > Limits.MAX_CATALOG_BYTES && size > computeOwnSize(catalog)) {
       throw TwofoldException.invalid(
           ErrorCode.TOO_LARGE,

@@ -6,6 +6,7 @@ import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.SqlTraits;
 import io.twofold.model.StoreName;
+import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.replication.LeaderService;
 import io.twofold.runtime.Feature;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Asks PostgreSQL which of the user's types in attached tables are no enums, and for the labels of
@@ -82,11 +84,38 @@ final class ComparedTypeRecorder {
             .runRound(catalog, StoreName.ofTable(add.table())::equals);
   }
 
-  private CompletableFuture<?> runRound(Catalog catalog, Predicate<StoreName> stores) {
+  /**
+   * Completes with a function that adds the present labels to the catalog of the acceptance of
+   * {@code table}, in the same version. Its indexes would otherwise serve in the former order.
+   */
+  static CompletableFuture<UnaryOperator<Catalog>> fetchLabelUpdate(
+      SchemaChanger changer, Catalog.Table table) {
+    ComparedTypeRecorder recorder = new ComparedTypeRecorder(changer, List.of());
+    if (!recorder.isEnabled()
+        || EnumLabelLimits.listIndexedColumns(table).stream()
+            .noneMatch(name -> table.schema().getColumn(name).traits().isComparedAsEnum())) {
+      return CompletableFuture.completedFuture(UnaryOperator.identity());
+    }
+    return recorder
+        .readColumns(table)
+        .thenApply(
+            columns ->
+                accepted -> {
+                  Catalog.Table current = accepted.getTable(table.schema().name());
+                  return accepted.withTables(
+                      accepted.version(), recorder.addTypes(accepted, current, columns).tables());
+                });
+  }
+
+  private boolean isEnabled() {
     ClusterMetadata metadata = changer.topology().getMetadata();
+    return changer.externalStores().installsGuards(Role.ROW)
+        && Feature.PRINTED_TYPES.isEnabledAt(metadata.state().clusterVersion());
+  }
+
+  private CompletableFuture<?> runRound(Catalog catalog, Predicate<StoreName> stores) {
     CompletableFuture<?> round = CompletableFuture.allOf();
-    if (!changer.externalStores().installsGuards(Role.ROW)
-        || !Feature.PRINTED_TYPES.isEnabledAt(metadata.state().clusterVersion())) {
+    if (!isEnabled()) {
       return round;
     }
     for (Catalog.Table table : catalog.tables().values()) {
@@ -108,11 +137,15 @@ final class ComparedTypeRecorder {
     return column.traits().isOpaque() && column.defaultValue() != null;
   }
 
-  private CompletableFuture<Void> recordTypes(Catalog.Table table) {
+  private CompletableFuture<List<Column>> readColumns(Catalog.Table table) {
     return changer
         .externalStores()
         .requireRows("inspect table " + table.schema().name())
-        .readColumns(table.schema().name())
+        .readColumns(table.schema().name());
+  }
+
+  private CompletableFuture<Void> recordTypes(Catalog.Table table) {
+    return readColumns(table)
         .thenCompose(columns -> updateCatalog(table, columns))
         .thenRun(() -> inspectedStates.put(table.id(), new TableState(table)));
   }
@@ -121,11 +154,28 @@ final class ComparedTypeRecorder {
     Catalog local = changer.topology().getMetadata().catalog();
     return addTypes(local, table, columns).version() == local.version()
         ? CompletableFuture.allOf()
-        : changer
-            .topology()
-            .updateMetadata(
-                metadata -> metadata.withCatalog(addTypes(metadata.catalog(), table, columns)))
+        : requireUnchanged(local, table.schema().name())
+            .thenCompose(
+                _ ->
+                    changer
+                        .topology()
+                        .updateMetadata(
+                            metadata ->
+                                metadata.withCatalog(addTypes(metadata.catalog(), table, columns))))
             .thenCompose(metadata -> changer.activateCatalog(metadata.catalog()));
+  }
+
+  /** A change that is undone needs no acceptance, so no inspection would follow. */
+  private CompletableFuture<Void> requireUnchanged(Catalog catalog, String name) {
+    return changer
+        .externalStores()
+        .isChanged(Role.ROW, catalog, name)
+        .thenAccept(
+            isChanged -> {
+              if (isChanged) {
+                throw TwofoldException.unavailable("table " + name + " awaits an acceptance");
+              }
+            });
   }
 
   /** {@code columns} may be outdated if the table has been attached again since. */

@@ -26,8 +26,7 @@ final class EnumLabelLimits {
   static Catalog limitLabels(
       Catalog current, Catalog changed, String name, List<String> newIndexColumns) {
     Catalog.Table table = changed.getTable(name);
-    if (table.schema().columns().stream().allMatch(column -> column.traits().labels().isEmpty())
-        || computeSize(changed) <= MAX_BYTES_WITH_UNINDEXED_LABELS) {
+    if (!hasLabels(table) || computeSize(changed) <= MAX_BYTES_WITH_UNINDEXED_LABELS) {
       return changed;
     }
     Set<String> unchangedColumns = new HashSet<>();
@@ -44,6 +43,11 @@ final class EnumLabelLimits {
     return computeSize(limited) <= Limits.MAX_CATALOG_BYTES
         ? limited
         : retainLabels(changed, table, unchangedColumns);
+  }
+
+  static boolean hasLabels(Catalog.Table table) {
+    return table.schema().columns().stream()
+        .anyMatch(column -> !column.traits().labels().isEmpty());
   }
 
   /** Returns the columns that follow the first one of some index, as only those need labels. */

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -164,6 +165,15 @@ record SchemaChanger(
 
   CompletableFuture<Catalog> commitChange(
       Administration.Change request, SchemaChange change, SchemaChange... followUps) {
+    return commitChange(request, UnaryOperator.identity(), change, followUps);
+  }
+
+  /** {@code amendment} alters the changed catalog, and keeps its version. */
+  CompletableFuture<Catalog> commitChange(
+      Administration.Change request,
+      UnaryOperator<Catalog> amendment,
+      SchemaChange change,
+      SchemaChange... followUps) {
     return publisher
         .checkFeed()
         .thenCompose(_ -> fenceFormerNames(change))
@@ -173,7 +183,8 @@ record SchemaChanger(
                     metadata ->
                         ConstraintService.applyCatalog(
                             metadata,
-                            CatalogLimits.applyChange(metadata.catalog(), change, followUps))))
+                            amendment.apply(
+                                CatalogLimits.applyChange(metadata.catalog(), change, followUps)))))
         .thenCompose(metadata -> finishChange(metadata.catalog(), this::activateCatalog));
   }
 

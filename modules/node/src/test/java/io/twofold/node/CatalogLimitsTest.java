@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
+import io.twofold.model.Limits;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.SqlTraits;
+import io.twofold.model.TableSchema;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +64,36 @@ class CatalogLimitsTest {
         .map(Catalog.PendingChange::change)
         .containsExactly(CREATION, attachment);
     assertThat(CatalogLimits.applyChange(catalog, CREATION, attachment)).isEqualTo(catalog);
+  }
+
+  @Test
+  void additionOfAnIndexCountsItsCopyOfTheEnumLabels() {
+    SqlTraits enumTraits =
+        SqlTraits.NONE
+            .withType("public.state")
+            .withLabels(List.of("x".repeat(Limits.MAX_CATALOG_BYTES * 2 / 3)));
+    TableSchema schema =
+        new TableSchema(
+            "t",
+            List.of("id"),
+            List.of(),
+            List.of(
+                Column.of("id", ColumnType.INT64),
+                Column.of("state", ColumnType.STRING).withTraits(enumTraits)));
+    Catalog catalog = new Catalog(1, 2, Map.of("t", new Catalog.Table(1, schema)), Map.of());
+
+    assertThatThrownBy(
+            () ->
+                CatalogLimits.applyChange(
+                    catalog, new SchemaChange.AddIndex("t", "i", List.of("id", "state"))))
+        .hasMessageContaining("the limit is 4194304");
+    assertThat(
+            CatalogLimits.applyChange(
+                    catalog, new SchemaChange.AddIndex("t", "i", List.of("state", "id")))
+                .getTable("t")
+                .indexes()
+                .definitions())
+        .hasSize(1);
   }
 
   private static Catalog createCatalog(long version, int sizeMebibytes) {

@@ -13,6 +13,7 @@ import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
+import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.runtime.Feature;
 import io.twofold.simulation.CrashMode;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -103,6 +105,74 @@ class IndexSortTypeTest extends AttachedCluster {
                 "t", "by_state", Map.of("owner", Value.of("x"), "state", Value.of("new")), false))
         .containsExactly(2L);
     assertFails(createState(7, "new"), ErrorCode.ALREADY_EXISTS, "by_state");
+  }
+
+  @Test
+  void noLookupHasTheOrderOfTheLabelsFromBeforeAnAcceptance() {
+    attachTables(BILLS);
+    cluster.changeSchema(new SchemaChange.AddIndex("t", "by_state", STATE_COLUMNS));
+    cluster.world.runFor(2_000);
+    runSql(url, "ALTER TYPE state RENAME VALUE 'open' TO 'new'");
+    cluster.world.runFor(2_000);
+    long endUs = cluster.world.nowUs() + 2_000_000;
+    cluster.resultMapper =
+        (method, result) -> {
+          if (method.equals("readColumns") && cluster.world.nowUs() < endUs) {
+            throw TwofoldException.unavailable("the connection was reset");
+          }
+          return result;
+        };
+    Operation lookup =
+        new Operation.RowScan("t", OWNER, Map.of(), Map.of(), 0, null).withIndex("by_state");
+
+    List<Result> results = new ArrayList<>();
+    while (cluster.world.nowUs() < endUs + 2_000_000) {
+      var _ = cluster.getService().changeSchema(new SchemaChange.AttachTable("t"));
+      cluster.world.runFor(300);
+      results.addAll(cluster.execute(List.of(lookup)).results());
+    }
+
+    assertThat(results)
+        .isNotEmpty()
+        .map(result -> ((Result.Rows) result).rows().stream().map(row -> row.get("id")).toList())
+        .containsOnly(List.of(Value.of(4), Value.of(2), Value.of(1), Value.of(3)));
+  }
+
+  @Test
+  void labelThatIsRenamedBackWithoutAnAcceptanceKeepsItsOrder() {
+    attachTables(BILLS);
+    cluster.changeSchema(new SchemaChange.AddIndex("t", "by_state", STATE_COLUMNS));
+    runSql(url, "ALTER TYPE state RENAME VALUE 'open' TO 'new'");
+    cluster.restartNodes();
+    cluster.world.runFor(3_000);
+
+    runSql(url, "ALTER TYPE state RENAME VALUE 'new' TO 'open'");
+    cluster.world.runFor(5_000);
+
+    assertThat(listIds("t", "by_state", OWNER, false)).containsExactly(4L, 2L, 1L, 3L);
+  }
+
+  @Test
+  void resentLookupWithACursorFromBeforeTheFinalizationSaysThatItOmitsItsResults() {
+    attachUnderEarlierVersion();
+    Result.Rows firstPage = (Result.Rows) cluster.commit(createPageLookup(null));
+    Request request =
+        new Request.OneShot(
+            "second-page",
+            List.of(createPageLookup(firstPage.cursor()), createBill(6, "z", "1")),
+            5_000);
+    assertThat(cluster.submit(request).results()).hasSize(2);
+    restartHosts(VERSION);
+    cluster.cluster.waitFor(
+        "the upgrade ends", cluster.getService().changeCluster(new ClusterChange.Finalize()));
+    cluster.world.runFor(3_000);
+
+    Reply resend = cluster.submit(request);
+
+    assertThat(resend.status()).as("%s", resend).isEqualTo(Status.COMMITTED);
+    assertThat(resend.duplicate()).isTrue();
+    assertThat(resend.resultsOmitted()).isTrue();
+    assertFails(createPageLookup(firstPage.cursor()), ErrorCode.MALFORMED, "cursor");
   }
 
   @Test
@@ -295,6 +365,10 @@ class IndexSortTypeTest extends AttachedCluster {
   private static Operation createBill(int id, String owner, String total) {
     return new Operation.RowPut(
         "t", createKey(id), Map.of("owner", Value.of(owner), "total", Value.of(total)));
+  }
+
+  private static Operation createPageLookup(@Nullable String cursor) {
+    return new Operation.RowScan("t", OWNER, Map.of(), Map.of(), 2, cursor).withIndex("by_owner");
   }
 
   private static Operation createSizes(int id, String sizes) {

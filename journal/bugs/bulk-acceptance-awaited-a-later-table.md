@@ -6,7 +6,7 @@
 
 **Cause.** Each table's acceptance checked its constraints at once. That needs a snapshot, which any stopped table prevents.
 
-**Fix.** The command accepts all tables first, and then checks all constraints. If it refuses a table, the background check does.
+**Fix.** The command accepts all tables first, and then checks all constraints. It does so [if it refuses a table](refusal-hid-a-violated-constraint.md) too.
 
 **Test.** `ReattachedConstraintTest.linkedTablesAreAcceptedTogetherWithALaterStoppedOne`.
 

@@ -7,6 +7,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
+import io.twofold.model.StoreName;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.FeatureGate;
 import io.twofold.rowstore.external.ExternalRows;
@@ -16,6 +17,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -141,26 +143,48 @@ record BulkAttacher(SchemaChanger changer, @Nullable ChangeToken token) {
         _ -> refusals.isEmpty() ? changer.fetchCatalog() : reportRefusals(steps, refusals));
   }
 
-  /** Fails with INVALID once the standbys have the tables that the message counts as attached. */
+  /** Fails with INVALID once the attachment of the other steps' tables is complete. */
   private CompletableFuture<Catalog> reportRefusals(List<Step> steps, Map<Step, String> refusals) {
-    int attachedCount = countTables(steps) - countTables(refusals.keySet());
-    TwofoldException refusal =
-        TwofoldException.invalid(
-            ErrorCode.MALFORMED,
-            "%d of %d tables are attached; %s"
-                .formatted(
-                    attachedCount,
-                    countTables(steps),
-                    refusals.values().stream()
-                        .limit(MAX_LISTED_REFUSAL_COUNT)
-                        .collect(Collectors.joining("; "))));
-    CompletableFuture<?> replication =
-        attachedCount == 0
-            ? CompletableFuture.allOf()
-            : RecordedChanges.finishChange(
-                changer.externalStores().requireRows("attach tables"),
-                rows -> rows.waitForStandbys().thenAccept(_ -> {}));
-    return replication.thenCompose(_ -> CompletableFuture.failedFuture(refusal));
+    Set<StoreName> attached =
+        steps.stream()
+            .filter(step -> !refusals.containsKey(step))
+            .flatMap(step -> step.names().stream().map(StoreName::ofTable))
+            .collect(Collectors.toSet());
+    CompletableFuture<List<String>> violations =
+        attached.isEmpty()
+            ? CompletableFuture.completedFuture(List.of())
+            : RecordedChanges.finishChange(attached, this::finishAttachments);
+    return violations.thenApply(
+        messages -> {
+          throw TwofoldException.invalid(
+              ErrorCode.MALFORMED,
+              "%d of %d tables are attached; %s"
+                  .formatted(
+                      attached.size(),
+                      countTables(steps),
+                      Stream.concat(
+                              messages.stream(),
+                              refusals.values().stream().limit(MAX_LISTED_REFUSAL_COUNT))
+                          .collect(Collectors.joining("; "))));
+        });
+  }
+
+  /** Awaits the standbys, and returns the first violation of a constraint of {@code tables}. */
+  private CompletableFuture<List<String>> finishAttachments(Set<StoreName> tables) {
+    return changer
+        .externalStores()
+        .requireRows("attach tables")
+        .waitForStandbys()
+        .thenCompose(_ -> changer.fetchCatalog())
+        .thenCompose(
+            catalog -> PendingIndexes.revalidateConstraints(changer, catalog, tables::contains))
+        .thenApply(_ -> List.<String>of())
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof TwofoldException cause
+                        && BoundsCheck.isViolation(failure)
+                    ? CompletableFuture.completedFuture(List.of(cause.getError().message()))
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private static CompletableFuture<Boolean> runStep(Step step, Map<Step, String> refusals) {

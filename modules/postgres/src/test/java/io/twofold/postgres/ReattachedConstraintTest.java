@@ -132,6 +132,29 @@ class ReattachedConstraintTest extends TestServer {
   }
 
   @Test
+  void violationIsNamedBesideTheRefusalOfAnotherTable() {
+    runSql(
+        url,
+        "CREATE TABLE audit (note text); ALTER TABLE vehicles DISABLE TRIGGER ALL; INSERT INTO vehicles VALUES (2, 7, 1)");
+    cluster.world.runFor(3_000);
+
+    assertThatThrownBy(() -> cluster.waitForChange(new SchemaChange.AttachAllTables(false)))
+        .hasMessageContainingAll("2 of 3 tables", "no primary key", "both have (plate=7)");
+  }
+
+  @Test
+  void refusalOfAStoppedTableIsReportedWhileAConstraintIsPending() {
+    runSql(url, "CREATE TABLE zones (id int PRIMARY KEY)");
+    cluster.waitForChange(new SchemaChange.AttachTable("zones"));
+    runSql(url, "ALTER TABLE vehicles DISABLE TRIGGER ALL; ALTER TABLE zones ADD name text");
+    cluster.world.runFor(3_000);
+
+    assertThatThrownBy(() -> cluster.waitForChange(new SchemaChange.AttachAllTables(true)))
+        .hasMessageContainingAll("2 of 3 tables", "exists only in PostgreSQL");
+    assertThat(listPendingNames()).containsExactlyInAnyOrder("by_plate", "by_depot");
+  }
+
+  @Test
   void linkedTablesThatAreBothStoppedAreAcceptedInTurn() {
     runSql(
         url,

@@ -6,6 +6,6 @@
 
 **Cause.** `TableCopy.computeDefaults` evaluates the default's printed text, since the default alone need not satisfy the column's rules.
 
-**Why it is open.** Only a write evaluates a stored default, and a write applies the checks of domains and the generated columns. Writing the default alone was the first fix of such adds, and rejected valid ones.
+**Why it is open.** Only a write evaluates a stored default, and a write applies the checks of domains and the generated columns. An earlier version wrote the default alone, and [rejected valid adds](add-to-a-narrow-default-halted-a-quorum.md).
 
 **Test.** `UserCodeTest.addCreatesARowFromADefaultWhoseTextIsAmbiguous` is expected to fail.

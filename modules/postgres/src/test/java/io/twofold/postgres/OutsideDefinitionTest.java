@@ -17,6 +17,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * DDL of other programs on the partitions, generated columns, enums and names of attached tables.
@@ -301,6 +302,35 @@ class OutsideDefinitionTest extends AttachedCluster {
 
     runSql(url, "UPDATE t SET parent = 'a' WHERE id = 1");
     attachAll();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "clients10-3: only the first attachment reads a constant default",
+      withExceptions = AssertionError.class)
+  void attachmentAcceptsAChangedConstantDefault() {
+    attachTables("CREATE TABLE t (id int PRIMARY KEY, role text DEFAULT 'admin')");
+    runSql(url, "ALTER TABLE t ALTER role SET DEFAULT 'viewer'");
+    cluster.world.runFor(3_000);
+    attachAll();
+
+    cluster.commit(createPut("t", 1));
+
+    assertThat(readRow("t", 1)).containsEntry("role", Value.of("viewer"));
+  }
+
+  @Test
+  void changedDefaultsApplyAfterADetachment() {
+    attachTables("CREATE TABLE t (id int PRIMARY KEY, role text DEFAULT 'admin', total int)");
+    cluster.changeSchema(new SchemaChange.DetachTable("t"));
+    runSql(url, "ALTER TABLE t ALTER role SET DEFAULT 'viewer', ALTER total SET DEFAULT 1 + 2");
+    attachAll();
+
+    cluster.commit(createPut("t", 1));
+
+    assertThat(readRow("t", 1))
+        .containsEntry("role", Value.of("viewer"))
+        .containsEntry("total", Value.of(3));
   }
 
   @Test

@@ -21,7 +21,7 @@ Suspicions that testers of 0.6.0 had not proved, and later ones.
 | An index path with numeric names stalls the event loop. | [Fixed](../bugs/numeric-index-path-copied-its-ancestors.md) |
 | Each schema change walks all collections for each index. | [Fixed](../bugs/numeric-index-path-copied-its-ancestors.md) by reading; the stall was not measured. |
 | Concurrent additions of indexes to one collection fail each other. | [Fixed](../bugs/concurrent-schema-changes-failed.md) |
-| The checks of unique indexes on documents of 15 MiB fill the pool `replies`. | Not examined |
+| The checks of unique indexes on documents of 15 MiB fill the pool `replies`. | No bug, by one run on a node with a heap of 1 GiB: 16 concurrent additions over 6 such documents all ended within 19 s, and the pool was then empty. Meanwhile 5 of 16 reads of such a document got RETRY, as a full pool demands. |
 | A string bound of exactly 1,024 bytes is TOO_LARGE. | No bug: the limits now count its two further bytes. |
 | The losers of a race for a unique document value deadlock at each retry. | [Fixed](../bugs/claims-of-a-documents-value-deadlocked-on-each-retry.md) |
 | `has()` aborts on a stored number that is out of range. | Refuted for this build, by reading: `Evaluator.evaluatePresence` counts it as present. |

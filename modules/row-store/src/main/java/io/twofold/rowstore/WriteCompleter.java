@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 
 import io.twofold.api.wire.FeedWire;
 import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.TransactionError;
@@ -205,15 +206,31 @@ final class WriteCompleter {
     changedIndexes.and(DryRunColumns.listIndexes(command.getValues()));
     for (int index : changedIndexes.stream().toArray()) {
       Column column = layout.getValueColumns().get(index);
-      if (column.traits().isGenerated()
-          && !hasGainedNetmask(
-              column, layout.decodeValues(exportedRow)[index], layout.decodeValues(row)[index])) {
+      Value exported = layout.decodeValues(exportedRow)[index];
+      Value stored = layout.decodeValues(row)[index];
+      if (column.traits().isGenerated() && !hasGainedNetmask(column, exported, stored)) {
         throw new Rejection(
             ErrorCode.TYPE_MISMATCH,
             "PostgreSQL generates another value than the exported one for column %s of %s"
                 .formatted(column.name(), RowEvaluator.describeRow(layout, command)));
       }
+      if (isRounded(column, exported, stored)) {
+        throw new Rejection(
+            ErrorCode.TYPE_MISMATCH,
+            "the type of column %s would round or truncate the exported value of %s; give it the source's type"
+                .formatted(column.name(), RowEvaluator.describeRow(layout, command)));
+      }
     }
+  }
+
+  /** Tells a loss from another spelling, for two values that differ. */
+  private static boolean isRounded(Column column, Value exported, Value stored) {
+    TextHeldType type = TextHeldType.findType(column);
+    return column.type() == ColumnType.TIMESTAMP
+        || (type != null
+            && exported instanceof Value.Text(String exportedText)
+            && stored instanceof Value.Text(String storedText)
+            && type.isOtherValue(exportedText, storedText));
   }
 
   /** An {@code inet} that was attached before cluster version 7 is exported with every netmask. */

@@ -1,6 +1,7 @@
 package io.twofold.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.twofold.api.wire.RowOperationView;
 import io.twofold.document.participant.DocumentBinder;
@@ -10,6 +11,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.ImportStep.DocumentAttributes;
 import io.twofold.model.Operation;
 import io.twofold.model.ShardCounts;
+import io.twofold.model.SqlTraits;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.rowstore.RowBinder;
@@ -199,6 +201,12 @@ public sealed interface ImportTarget {
                   ErrorCode.TYPE_MISMATCH, "column %s: %s".formatted(name, lengthError));
             }
             requireCopiedType(column, value);
+            if (fieldParser.isExport() && isRounded(column, normalized, value)) {
+              throw TwofoldException.invalid(
+                  ErrorCode.TYPE_MISMATCH,
+                  "the type of column %s would round the exported value %s; give it the source's type"
+                      .formatted(name, normalized.describe()));
+            }
             limits.checkValue(column, value);
             (keyNames.contains(name) ? key : values).put(name, normalized);
           });
@@ -206,6 +214,17 @@ public sealed interface ImportTarget {
       return replaces
           ? new Operation.RowPut(name, key, values)
           : new Operation.RowInsert(name, key, values);
+    }
+
+    /** Covers the types that Twofold rounds itself. A dry run finds the others. */
+    private static boolean isRounded(Column column, Value given, Value converted) {
+      if (column.traits().isReal()) {
+        return !column.withTraits(SqlTraits.NONE).convert(given).equals(converted);
+      }
+      TextHeldType type = column.traits().isOpaqueCopy() ? TextHeldType.findType(column) : null;
+      return type != null
+          && converted instanceof Value.Text(String text)
+          && type.isOtherValue(text, requireNonNull(type.findStoredText(text)));
     }
 
     private static void requireCopiedType(Column column, Value value) {

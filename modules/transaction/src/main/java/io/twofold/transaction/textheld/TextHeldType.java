@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,8 @@ public final class TextHeldType {
 
   private static final Map<String, TextHeldType> TYPES = new ConcurrentHashMap<>();
   private static final Set<String> PARSED_TYPES = Set.of("interval", "jsonb");
+  private static final Set<String> ROUNDED_ARRAY_TYPES = Set.of("numeric[]", "real[]", "interval[]");
+  private static final Pattern ELEMENT_SEPARATOR = Pattern.compile("[{},\"]+");
 
   private final String name;
   private final boolean isNumeric;
@@ -107,6 +110,27 @@ public final class TextHeldType {
     }
     String key = name.equals("jsonb") ? JsonbText.findOperandKey(operand) : findKey(operand);
     return key != null && key.equals(findKey(stored));
+  }
+
+  /**
+   * Returns whether {@code stored}, which a write of {@code given} has left, is known to have
+   * another value, as after a rounding to the column's modifier.
+   */
+  public boolean isOtherValue(String given, String stored) {
+    if (ROUNDED_ARRAY_TYPES.contains(name)) {
+      TextHeldType element = new TextHeldType(name.equals("interval[]") ? "interval" : "numeric");
+      String[] givenElements = ELEMENT_SEPARATOR.split(given, -1);
+      String[] storedElements = ELEMENT_SEPARATOR.split(stored, -1);
+      return givenElements.length == storedElements.length
+          && IntStream.range(0, givenElements.length)
+              .anyMatch(index -> element.isOtherValue(givenElements[index], storedElements[index]));
+    }
+    if (name.startsWith("time") && isCanonicalOutput(given)) {
+      return !given.equals(stored);
+    }
+    String givenKey = findKey(given);
+    String storedKey = findKey(stored);
+    return givenKey != null && storedKey != null && !givenKey.equals(storedKey);
   }
 
   /** Returns a text that equal values share, or null if the value is unknown. */

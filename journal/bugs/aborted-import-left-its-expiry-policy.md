@@ -14,4 +14,4 @@ Entry: `operator8-4`. Found by a tester of the operator's tools.
 
 **On real processes.** The script of `operator9-6` waited for a policy before the publication, which no longer exists. Interrupted at its policy or its index, whichever comes first, the import loses 100 rows at `afd53a87`, and none at `1dbd3c6e`.
 
-**Cost.** Before cluster version 7 the command still adds the policies itself, in the call before the publication. An abort that comes between the two leaves them, paused. So does a backup between the decision and the publication. An abort leaves the import's plain and unique indexes.
+**Cost.** Before cluster version 7 the command still adds the policies itself, in the call before the publication. An abort that comes between the two leaves them, paused. So does a backup between the decision and the publication. Both are open (`ImportPhaseTest.backupBeforeThePublicationHasNoPolicyOfTheExport` is expected to fail): only a record of each policy's origin would tell it from a store's own. An abort leaves the import's plain and unique indexes.

@@ -4,6 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.coordinator.gateway.Gateway;
+import io.twofold.backup.Backup;
+import io.twofold.backup.BackupWriter;
+import io.twofold.model.Catalog;
+import io.twofold.model.ExpiryChanges;
+import io.twofold.runtime.Invariants;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import io.twofold.model.ClusterService;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
@@ -107,6 +117,33 @@ final class ImportPhaseTest extends ScriptedCluster {
     var _ = startStep(getGateway(), new ImportStep.Publish(token, null));
 
     assertClientWriteSurvives(lag, () -> startStep(laggingLeader, lateBatch), Phase.PUBLISHED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "operator8-4: the decision to publish adds the policy, and records no origin for it",
+      withExceptions = AssertionError.class)
+  void backupBeforeThePublicationHasNoPolicyOfTheExport(@TempDir Path directory) throws IOException {
+    StoreName store = StoreName.ofCollection(NAME);
+    Catalog source =
+        ExpiryChanges.applyChange(
+            waitFor(getGateway().node().cluster().getCatalog()),
+            new SchemaChange.SetExpiry(store, null, Duration.ofDays(1), true),
+            () -> 1);
+    long token = runStep(BEGIN).token();
+    network.hold(Messages.matchReceiver(laggingLeader).and(envelope -> envelope.address() == Endpoint.FIRST_GATEWAY_NODE_ADDRESS));
+    var _ = startStep(getGateway(), new ImportStep.Publish(token, source));
+    world.runFor(500);
+
+    BackupWriter.takeBackup(
+        message -> waitFor(getGateway().node().cluster().exchangeBackupMessage(message)),
+        directory,
+        Runnable::run,
+        (_, _) -> () -> {},
+        (_, _) -> {});
+
+    Invariants.check(fetchRecord().phase() == Phase.PUBLISHING, "the publication is held");
+    assertThat(Backup.open(directory).getManifest().catalog().expiryPolicies()).isEmpty();
   }
 
   @Test

@@ -1,6 +1,6 @@
 # A CSV file's null mark became an empty string or a default
 
-**Names:** `operator9-2` and `tools9-3`. **Found by** a tester of the operator's tools, and one of the fix.
+**Names:** `operator9-2`, `tools9-3` and `operator10-3`. **Found by** a tester of the operator's tools, and one of the fix.
 
 **Symptom.** With `--null NA`, the line `NA,Namibia,15` was imported under the key `""`, and `NA` in a `NOT NULL` column with a default became that default.
 
@@ -8,8 +8,10 @@
 
 **Fix.** The mark is null, so a `NOT NULL` column refuses it with its line, as in `postgres-text`. A column that PostgreSQL computes is still left to it (`AttachedImportTest.nullMarkLeavesAComputedColumnToPostgresql`).
 
-**What failed.** The first fix left the test for an empty row inverted: a line of marks was skipped, and a blank line became a row with the key `""`. The second skipped a row of only `""` too, since with a mark the parser reports that like an empty field. `QuoteTrackingReader` now tells them apart.
+**What failed.** The first fix left the test for an empty row inverted: a line of marks was skipped, and a blank line became a row with the key `""`. The second skipped a row of only `""` too, since with a mark the parser reports that like an empty field. `QuoteTrackingReader` now tells them apart. The exception for a computed column also covered the literal default of a type that is held as text, so such a column now refuses the mark.
 
-**Tests.** `DatabaseExportImportTest.nullMarkInANotNullColumnIsRefused`, `emptyRowIsSkippedBesideANullMark` and `rowOfQuotedEmptyStringsIsKeptBesideANullMark`.
+**No bug.** Beside a mark, an empty field of a string column is the empty string, and not the default (`operator10-4`). `COPY` with a null mark writes the empty string like that, so any other reading would change its values. Release 0.6.0 reads it the same way, and the manual had omitted it.
 
-**Cost.** A file that relied on it needs an empty field there. A row whose key and other fields are all empty strings needs a `""`, as without a mark.
+**Tests.** `DatabaseExportImportTest.nullMarkInANotNullColumnIsRefused`, `emptyRowIsSkippedBesideANullMark` and `rowOfQuotedEmptyStringsIsKeptBesideANullMark`; `AttachedImportTest.nullMarkIsNotTheDefaultOfATextHeldColumn`.
+
+**Cost.** A file that relied on it needs an empty field there, or for a string must omit the column. A row whose key and other fields are all empty strings needs a `""`, as without a mark.

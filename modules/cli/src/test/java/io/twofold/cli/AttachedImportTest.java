@@ -146,6 +146,21 @@ class AttachedImportTest {
   }
 
   @Test
+  void attachedTextColumnGetsNoTypeOfTheExport() throws SQLException {
+    attachTable("CREATE TABLE t (id int8 PRIMARY KEY, total numeric(20, 2))");
+    Path export = ImportFixtures.exportCluster(cluster, directory);
+    dropTable();
+    attachTable("CREATE TABLE t (id int8 PRIMARY KEY, total text)");
+
+    ImportFixtures.runImport(cluster, export).assertSuccess();
+    cluster.commit(
+        "put-text",
+        new Operation.RowPut("t", ImportFixtures.KEY, Map.of("total", Value.of("007"))));
+
+    assertThat(listValues("total")).containsExactly(Value.of("007"));
+  }
+
+  @Test
   void generatedAddressOfAnEarlierExportIsImported() throws SQLException {
     attachTable(
         "CREATE TABLE t (id int8 PRIMARY KEY, address inet, gateway text); INSERT INTO t VALUES (1, '10.0.0.1', '10.0.0.2/32')");
@@ -327,6 +342,15 @@ class AttachedImportTest {
     ImportFixtures.runImport(cluster, "--table", "t", "--null=NULL", file).assertSuccess();
 
     assertThat(listValues("time")).singleElement().isInstanceOf(Value.Timestamp.class);
+  }
+
+  @Test
+  void nullMarkIsNotTheDefaultOfATextHeldColumn() throws IOException, SQLException {
+    attachTable("CREATE TABLE t (id int8 PRIMARY KEY, total numeric(20, 2) NOT NULL DEFAULT 0)");
+    Path file = Files.writeString(directory.resolve("rows.csv"), "id,total\n1,NULL\n");
+
+    ImportFixtures.runImport(cluster, "--table", "t", "--null=NULL", file)
+        .assertFailure("line 2", "column total cannot be null");
   }
 
   @Test

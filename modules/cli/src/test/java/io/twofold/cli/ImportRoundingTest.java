@@ -82,7 +82,8 @@ class ImportRoundingTest {
           text    | int4range      | [1,5]       | [1,6)
           """)
   void otherSpellingOfAValueIsImported(
-      String sourceType, String targetType, String text, String expectedText) throws IOException, SQLException {
+      String sourceType, String targetType, String text, String expectedText)
+      throws IOException, SQLException {
     Path export = exportValue(sourceType, text);
     attachTable(targetType, "");
 
@@ -112,7 +113,8 @@ class ImportRoundingTest {
 
   private Path exportValue(String type, String text) throws IOException, SQLException {
     attachTable(type, "INSERT INTO t VALUES (1, '%s')".formatted(text));
-    Path export = ImportFixtures.exportCluster(cluster, Files.createTempDirectory(directory, "source"));
+    Path export =
+        ImportFixtures.exportCluster(cluster, Files.createTempDirectory(directory, "source"));
     dropTable();
     return export;
   }

@@ -192,12 +192,17 @@ public record SqlTraits(
             catalog.formerDefinitions().stream().map(SqlTraits::removeTraits).toList());
   }
 
-  /** Gives the plain strings of the imported {@code stores} the comparisons of their sources. */
+  /**
+   * Gives the plain strings of the imported {@code stores} the comparisons of their sources. An
+   * attached table keeps the types that it has in PostgreSQL.
+   */
   public static Catalog copyComparedTypes(Catalog source, Catalog target, List<StoreName> stores) {
     Map<String, Catalog.Table> tables = new LinkedHashMap<>(target.tables());
     tables.replaceAll(
         (name, table) ->
-            source.tables().containsKey(name) && stores.contains(StoreName.ofTable(name))
+            source.tables().containsKey(name)
+                    && table.attachedVersion() == 0
+                    && stores.contains(StoreName.ofTable(name))
                 ? table.withSchema(
                     copyComparedTypes(source.getTable(name).schema(), table.schema()))
                 : table);

@@ -156,8 +156,10 @@ final class CsvRowParser implements RecordParser {
   }
 
   private @Nullable Value parseField(Column column, @Nullable String field) {
-    if (field == null && hasNullMark() && !column.traits().isComputed()) {
-      // Only an empty field stands for a constant default. A trigger may replace a null.
+    if (field == null
+        && hasNullMark()
+        && (!column.traits().isComputed() || column.traits().isOpaque())) {
+      // The mark stands for no constant default, and that of an opaque column counts as computed.
       return Value.NULL;
     }
     hasEmptyFieldForNull |= field == null && column.nullable();

@@ -3,20 +3,14 @@ package io.twofold.simulator.scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.backup.Backup;
 import io.twofold.backup.BackupWriter;
+import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.model.Catalog;
-import io.twofold.model.ExpiryChanges;
-import io.twofold.runtime.Invariants;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
-import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import io.twofold.model.ClusterService;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.ExpiryChanges;
 import io.twofold.model.ImportRecord;
 import io.twofold.model.ImportRecord.Phase;
 import io.twofold.model.ImportStep;
@@ -31,9 +25,13 @@ import io.twofold.model.TableIndexes;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.replication.Endpoint;
+import io.twofold.runtime.Invariants;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
 import io.twofold.transaction.ParticipantRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +39,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An import's phase waits for a coordinator shard that still commits under the one before (R55).
@@ -123,7 +123,8 @@ final class ImportPhaseTest extends ScriptedCluster {
   @ExpectedToFail(
       value = "operator8-4: the decision to publish adds the policy, and records no origin for it",
       withExceptions = AssertionError.class)
-  void backupBeforeThePublicationHasNoPolicyOfTheExport(@TempDir Path directory) throws IOException {
+  void backupBeforeThePublicationHasNoPolicyOfTheExport(@TempDir Path directory)
+      throws IOException {
     StoreName store = StoreName.ofCollection(NAME);
     Catalog source =
         ExpiryChanges.applyChange(
@@ -131,7 +132,9 @@ final class ImportPhaseTest extends ScriptedCluster {
             new SchemaChange.SetExpiry(store, null, Duration.ofDays(1), true),
             () -> 1);
     long token = runStep(BEGIN).token();
-    network.hold(Messages.matchReceiver(laggingLeader).and(envelope -> envelope.address() == Endpoint.FIRST_GATEWAY_NODE_ADDRESS));
+    network.hold(
+        Messages.matchReceiver(laggingLeader)
+            .and(envelope -> envelope.address() == Endpoint.FIRST_GATEWAY_NODE_ADDRESS));
     var _ = startStep(getGateway(), new ImportStep.Publish(token, source));
     world.runFor(500);
 

@@ -29,7 +29,8 @@ public final class TextHeldType {
 
   private static final Map<String, TextHeldType> TYPES = new ConcurrentHashMap<>();
   private static final Set<String> PARSED_TYPES = Set.of("interval", "jsonb");
-  private static final Set<String> ROUNDED_ARRAY_TYPES = Set.of("numeric[]", "real[]", "interval[]");
+  private static final Set<String> ROUNDED_ARRAY_TYPES =
+      Set.of("numeric[]", "real[]", "interval[]");
   private static final Pattern ELEMENT_SEPARATOR = Pattern.compile("[{},\"]+");
 
   private final String name;

@@ -18,4 +18,4 @@
 | A cut S3 listing ends a restore. | [Fixed](../bugs/s3-listing-was-not-retried.md) |
 | The variables for dual-stack and FIPS endpoints fail every request. | [Fixed](../bugs/s3-listing-was-not-retried.md) |
 | Retention frees nothing in a versioned bucket. | No bug: keeping deleted objects is what versioning is for. The manual names the lifecycle rule. |
-| The status says `gap` after an outage, a split and a restart, without a gap in the logs. | Not examined |
+| The status says `gap` after an outage, a split and a restart, without a gap in the logs. | [Fixed](../bugs/split-showed-as-a-gap-of-the-archive.md) |

@@ -128,6 +128,28 @@ class ArchiveTest {
   }
 
   @Test
+  void splitDuringAnOutageOfTheStoreIsNoGapAfterARestart() {
+    startArchive("14d");
+    trial.awaitNextPoint();
+    store.failWrites(_ -> true);
+    ClusterChange split = new ClusterChange.SplitShard(ROW_SHARD);
+    cluster.waitFor(
+        "the split is queued", cluster.callGateway(service -> service.changeCluster(split)));
+    cluster.waitUntilSettled();
+    cluster.hosts().forEach(host -> host.machine().restart(CrashMode.PROCESS_KILL));
+    cluster.waitUntilHealthy();
+    restartLeader(ShardId.METADATA);
+
+    for (long endMs = world.nowMs() + 3_000; world.nowMs() < endMs; world.runFor(1)) {
+      assertThat(getStatus().state()).isNotEqualTo(State.GAP);
+    }
+
+    store.failWrites(_ -> false);
+    trial.checkRestore(trial.awaitNextPoint());
+    assertThat(world.getCounter("twofold.archive.gaps")).isZero();
+  }
+
+  @Test
   void currentArchiveReadsNoEntryFromTheDisk() {
     startArchive("14d");
     // A shard's first upload starts the caching, and its second reads what was evicted before.

@@ -91,6 +91,11 @@ final class PointWriter {
     boolean hasBase() {
       return isBaseOf(bases.getNewestBase(), chain.getEnd());
     }
+
+    /** Returns whether this is a split's child whose chain will start from its parent's (R69). */
+    boolean isAtOrigin() {
+      return chain.getEnd() == null && chain.getOrigin() != null;
+    }
   }
 
   private final DriverContext context;
@@ -160,6 +165,7 @@ final class PointWriter {
   int countShardsWithoutBase() {
     return (int)
         List.copyOf(shards.keySet()).stream()
+            .filter(shard -> !getProgress(shard).isAtOrigin())
             .filter(shard -> !getProgress(shard).hasBase() && continueState(shard).isEmpty())
             .count();
   }

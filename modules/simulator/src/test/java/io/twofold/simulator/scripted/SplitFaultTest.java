@@ -8,22 +8,27 @@ import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.replication.Endpoint;
+import io.twofold.runtime.Invariants;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
 import io.twofold.topology.Topology;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.placement.ReplicaCount;
+import io.twofold.transaction.ParticipantRequest;
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Splits under the faults and the other changes that can meet them. */
 final class SplitFaultTest extends SplittableCluster {
@@ -61,6 +66,44 @@ final class SplitFaultTest extends SplittableCluster {
     cluster.hosts().forEach(host -> host.machine().restart(CrashMode.PROCESS_KILL));
 
     assertSplitKeepsCounts();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each drain waits for the attempt in doubt, and for longer than the one before",
+      withExceptions = AssertionError.class)
+  void attemptInDoubtPausesNoOtherKeyForLong() {
+    startWithCounts();
+    network.hold(Messages.matchRequests(ParticipantRequest.Commit.class, parent));
+    commit(moved.increment());
+    requestSplit(parent);
+
+    for (long endMs = world.nowMs() + 10_000; world.nowMs() < endMs; world.runFor(20)) {
+      long startMs = world.nowMs();
+      waitFor(submit(createId(), kept.read()));
+      assertThat(world.nowMs() - startMs).isLessThan(300);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the other shards count the child as uncompared until its nodes answer again",
+      withExceptions = AssertionError.class)
+  void splitRefusesNoTransactionWhileAMemberIsDownSinceAPowerLoss() {
+    nodeRoles = new ArrayList<>(nodeRoles);
+    nodeRoles.addAll(Collections.nCopies(4, List.of(Role.COORDINATOR)));
+    startWithCounts();
+    Tally document = createTallyInOtherStore();
+    rebootAllBut(cluster.hosts().getLast());
+    world.runFor(10_000);
+    Supplier<Status> reader =
+        () -> waitFor(submit(createId(), moved.read(), document.read())).status();
+    Invariants.check(reader.get() == Status.COMMITTED, "the cluster serves before the split");
+    var _ = getGateway().node().cluster().changeCluster(new ClusterChange.SplitShard(parent));
+
+    for (long endMs = world.nowMs() + 2_000; world.nowMs() < endMs; world.runFor(10)) {
+      assertThat(reader.get()).isEqualTo(Status.COMMITTED);
+    }
   }
 
   /** R61 and R64. The only fork that remains is on the last node to start. */

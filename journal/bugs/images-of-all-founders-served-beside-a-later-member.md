@@ -22,7 +22,8 @@
 
 **Rejected.** Counting the nodes of `cluster.yaml` as members: one that is never added would keep the gaps for good, and an old file lists none. Stopping whenever a copy's version is above the shard's: an isolated copy that has only marked a node as dead could then stop its original for good.
 
-**Tests.** `LateAnswerTest.imagesOfAllFoundersStopWhenALaterMemberReturns` and `LostMemberTest`.
+**Tests.** `LateAnswerTest.imagesOfAllFoundersStopWhenALaterMemberReturns` and `LostMemberTest`. The script passes with the old and the current `cluster.yaml`, and with a node that holds no replica.
+In the 2,400 seeds from 1010000001, no node sent the notice or refused a copy. Once a leader's register lacked a member, and that leader was not confirmed.
 
 **Cost.** A healthy cluster sends no further message. A node from another history of the cluster, which added it, stops the cluster while it runs. If the images have passed its version, `cluster recover` does not ask that node, and reports no loss.
 

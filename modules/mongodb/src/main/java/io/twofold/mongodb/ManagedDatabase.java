@@ -89,6 +89,9 @@ final class ManagedDatabase {
   /** A check holds batches of 16 MiB, outside every memory pool, so one runs at a time (R31). */
   private final Lock attachmentCheckLock = new ReentrantLock(true);
 
+  /** The collections that are not attached, and that no verified registration has had yet. */
+  private final Set<Integer> pendingCreatedIds = ConcurrentHashMap.newKeySet();
+
   private volatile long indexesCatalogVersion;
   private volatile @Nullable NodeLease lease;
   private volatile @Nullable Registration verified;
@@ -391,7 +394,29 @@ final class ManagedDatabase {
   }
 
   boolean isCreatedEmpty(int collectionId) {
-    return createdIds.contains(collectionId);
+    // A verification adds an id to createdIds before it removes it from pendingCreatedIds.
+    return pendingCreatedIds.contains(collectionId) || createdIds.contains(collectionId);
+  }
+
+  /**
+   * Returns the collections of {@code catalog} beyond {@code registeredIds} that have no marker,
+   * which an attachment adds before any catalog has its collection. An older state may lack the
+   * marker, so the result holds only once the caller has raised its fence.
+   */
+  List<Integer> listPendingCreations(Catalog catalog, Set<Integer> registeredIds) {
+    List<Catalog.DocumentCollection> unknown =
+        catalog.collections().values().stream()
+            .filter(each -> !registeredIds.contains(each.id()) && !isCreatedEmpty(each.id()))
+            .toList();
+    Set<String> attachedNames = unknown.isEmpty() ? Set.of() : attachments.mapUuids().keySet();
+    return unknown.stream()
+        .filter(each -> !attachedNames.contains(each.name()))
+        .map(Catalog.DocumentCollection::id)
+        .toList();
+  }
+
+  void addPendingCreations(List<Integer> collectionIds) {
+    pendingCreatedIds.addAll(collectionIds);
   }
 
   boolean hasUpdateFailed() {
@@ -441,6 +466,8 @@ final class ManagedDatabase {
             .filter(each -> !each.uuid().equals(attachedUuids.get(each.name())))
             .map(ManagedCollection::id)
             .collect(Collectors.toSet());
+    current.collections().forEach(each -> pendingCreatedIds.remove(each.id()));
+    pendingCreatedIds.removeIf(directory::isDropped);
     verified = current;
     return current;
   }

@@ -255,6 +255,8 @@ record MongoShard(
           if (rejection != null) {
             return rejection;
           }
+          // After the commit, a failure would leave it unknown whether a collection is attached.
+          List<Integer> createdIds = database.listPendingCreations(catalog, collections.keySet());
           WriteResult result =
               database
                   .getFlushSession(shard.index())
@@ -272,6 +274,7 @@ record MongoShard(
                       leaderId,
                       time -> awaitForeignWrites(catalog, collections, time, LATEST));
           if (result instanceof WriteResult.Committed) {
+            database.addPendingCreations(createdIds);
             database.applyCatalog(catalog);
           } else if (!(result instanceof WriteResult.Rejected rejected
               && rejected.isUnstorable())) {

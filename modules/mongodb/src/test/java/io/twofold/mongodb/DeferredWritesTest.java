@@ -1668,6 +1668,55 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @Test
+  void failedCreationPreventsNoReplay() {
+    restoreAfterFailedRegistration(false, 5);
+
+    assertThat(store.findOutage(KEY)).isNull();
+    assertThat(read("/a")).isEqualTo("[1,2]");
+  }
+
+  @Test
+  void failedRegistrationOfAnAttachmentPreventsAReplay() {
+    restoreAfterFailedRegistration(true, 5);
+
+    awaitProblem("has lost acknowledged writes");
+    assertThat(trips.find().first().getArray("a")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "clients10-5: a collection whose creation stays pending counts as stopped",
+      withExceptions = MultipleFailuresError.class)
+  void creationThatStaysPendingPreventsNoReplay() {
+    restoreAfterFailedRegistration(false, 2_000);
+
+    assertSoftly(softly -> softly.assertThat(store.findOutage(KEY)).isNull());
+    assertThat(read("/a")).isEqualTo("[1,2]");
+  }
+
+  /** Restores an older state {@code delayMs} after a flush could not register a new collection. */
+  private void restoreAfterFailedRegistration(boolean isAttached, long delayMs) {
+    startRetaining();
+    Runnable restoreOlder = copyDatabase();
+    write(KEY, append("/a", "2"));
+    awaitFlush();
+    runCommand("{create: 'other'}");
+    if (isAttached) {
+      mongo.attachCollection("other", null, false).join();
+    }
+    runCommand("{collMod: 'other', validator: {a: 1}}");
+    catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
+    List<Long> fences = readFences();
+    world.runUntil("a flush has the catalog", 10_000, () -> !readFences().equals(fences));
+    world.runFor(delayMs);
+
+    restoreOlder.run();
+    runCommand("{drop: 'other'}");
+    restartNode();
+    world.runFor(3_000);
+  }
+
+  @Test
   void replayAtItsDeferralLimitContinuesAfterTheAcceptance() {
     ByteKey deletedKey = DocumentKeys.encode(1, "deleted");
     String largeText = "\"" + "x".repeat(7 << 20) + "\"";

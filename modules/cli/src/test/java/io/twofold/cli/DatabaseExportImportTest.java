@@ -239,6 +239,19 @@ class DatabaseExportImportTest {
     assertThat(scanTable()).isEmpty();
   }
 
+  @Test
+  void surplusNullMarkIsAField() throws IOException {
+    name += "_people";
+    List<Column> columns =
+        List.of(
+            Column.of("name", ColumnType.STRING),
+            Column.of("city", ColumnType.STRING).withNullable());
+    cluster.client.createTable(new TableSchema(name, List.of("name"), List.of(), columns));
+
+    runImport("--table", writeLines("a.csv", "name,city/Smith,John,NA"), "--null=NA")
+        .assertFailure("line 2", "the row has 3 fields");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

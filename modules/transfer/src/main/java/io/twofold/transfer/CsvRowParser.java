@@ -130,9 +130,9 @@ final class CsvRowParser implements RecordParser {
   }
 
   /** Counts the fields up to the last that is not blank. */
-  private static int countFields(CSVRecord row) {
+  private int countFields(CSVRecord row) {
     int count = row.size();
-    while (count > 0 && (row.get(count - 1) == null || row.get(count - 1).isBlank())) {
+    while (count > 0 && (row.get(count - 1) == null ? !hasNullMark() : row.get(count - 1).isBlank())) {
       count--;
     }
     return count;

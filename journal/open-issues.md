@@ -44,6 +44,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | Over 2,048 expired rows reference each other in one cycle. | [`user6-6`](bugs/rows-in-a-cycle-never-expired.md) | `ReferencedRowExpiryTest.ringBeyondTheLimitOfASearchIsDeleted` |
 | A document is written under fast clocks. | [Future write times](bugs/document-written-under-fast-clocks-expires-late.md) | `RecordExpiryTest.documentWrittenWhileAllClocksAreAheadExpiresOnTime` |
 | A shard is split. | [Splits](splits.md#the-pause-on-real-processes) | None: the long pauses were measured on shared cores, and the simulator does not model CPU time |
+| Successive splits under 0.6.0 have filled a node's disk. | [`growth6-4`](bugs/successive-splits-filled-the-disks.md) | None: it needs that release and a mounted disk, and the simulator does not model compactions |
 | A row or document shard is split while a prepared transaction cannot learn its outcome. | [Attempts in doubt](bugs/attempt-in-doubt-prolonged-the-drains.md) | `SplitFaultTest.attemptInDoubtPausesNoOtherKeyForLong` |
 | A shard is split while a member has been down since a power loss of all nodes. | [Uncompared children](bugs/child-of-a-split-counted-as-uncompared.md) | `SplitFaultTest.splitRefusesNoTransactionWhileAMemberIsDownSinceAPowerLoss` |
 | A backup is taken while an import is being published, or before `cluster finalize` an import is aborted just before that. | [`operator8-4`](bugs/aborted-import-left-its-expiry-policy.md) | `ImportPhaseTest.backupBeforeThePublicationHasNoPolicyOfTheExport`. It shows only the backup: the command has no pause before its publication |

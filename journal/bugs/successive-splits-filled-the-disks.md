@@ -13,3 +13,5 @@
 **Tests.** `SplitFaultTest.splitsAreDroppedBeforeTheirSharedFilesExceedTheDisk`, `RocksStorageEngineTest.filesOfAPromotedMirrorCountAsSharedUntilTheyAreRewritten`.
 
 **Cost.** On tight disks the remaining splits are dropped, and must be requested again after the cleanup.
+
+**Open.** The fix frees no disk that 0.6.0 has filled. In one run three such nodes stayed full and refused writes for the 96 s after their upgrade. In another, one node stayed full for 24 s, and was clean 8 s after its disk was doubled. The likely cause is that the checkpoints and compactions which drop the foreign keys need space themselves.

@@ -19,3 +19,8 @@
 | The variables for dual-stack and FIPS endpoints fail every request. | [Fixed](../bugs/s3-listing-was-not-retried.md) |
 | Retention frees nothing in a versioned bucket. | No bug: keeping deleted objects is what versioning is for. The manual names the lifecycle rule. |
 | The status says `gap` after an outage, a split and a restart, without a gap in the logs. | [Fixed](../bugs/split-showed-as-a-gap-of-the-archive.md) |
+| A surplus null mark in a CSV row is dropped. | [Fixed](../bugs/surplus-null-mark-was-dropped.md) |
+| An enum from a backup of 0.6.0 is ordered by its text. | Open (`transfer6-18`), and seen once: that release recorded no labels |
+| A backup fails if a schema changes while its snapshot opens. | No bug, by reading: it fails with that reason before it copies anything, and can be repeated |
+| A restored `timestamp(0)` keeps its default unrounded, and the lost rounding is not named. | Not examined |
+| An exported row that fits an index only with its sort keys fails if the target has that index. | Not examined |

@@ -132,7 +132,8 @@ final class CsvRowParser implements RecordParser {
   /** Counts the fields up to the last that is not blank. */
   private int countFields(CSVRecord row) {
     int count = row.size();
-    while (count > 0 && (row.get(count - 1) == null ? !hasNullMark() : row.get(count - 1).isBlank())) {
+    while (count > 0
+        && (row.get(count - 1) == null ? !hasNullMark() : row.get(count - 1).isBlank())) {
       count--;
     }
     return count;

@@ -23,6 +23,7 @@ import picocli.CommandLine.Option;
     description = "Runs simulated clusters under random faults and checks their histories.")
 public final class SeedRunner implements Callable<Integer> {
   private static final int PROGRESS_INTERVAL = 1_000;
+  private static final int COLLECTION_INTERVAL = 100;
   private static final int MAX_SUMMARY_LENGTH = 300;
 
   @Option(names = "--seed", description = "The first seed.")
@@ -112,6 +113,11 @@ public final class SeedRunner implements Callable<Integer> {
     }
     if ((passedCount + failedCount) % PROGRESS_INTERVAL == 0) {
       printProgress();
+    }
+    // Only a full collection frees the native slabs of a finished seed, and a large heap needs
+    // none.
+    if ((passedCount + failedCount) % COLLECTION_INTERVAL == 0) {
+      System.gc();
     }
   }
 

@@ -87,6 +87,13 @@ class ContainerSortKeyTest extends AttachedCluster {
     assertOrderOfPostgres(generators);
   }
 
+  @Test
+  void arraysOfMultirangesHaveTheOrderOfPostgres() {
+    Supplier<String> multiranges = () -> pick("{}|{(,)}|{[1,2)}|{[1,2),[9,10)}|{[10,)}");
+
+    assertOrderOfPostgres(Map.of("int4multirange[]", () -> createArray(multiranges)));
+  }
+
   private void assertOrderOfPostgres(Map<String, Supplier<String>> generatorsByType) {
     List<String> types = List.copyOf(generatorsByType.keySet());
     startCluster("CREATE TYPE state AS ENUM ('open', 'paid', '', 'NULL', 'in doubt', 'closed')");

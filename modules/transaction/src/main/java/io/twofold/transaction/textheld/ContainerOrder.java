@@ -24,6 +24,7 @@ final class ContainerOrder {
   private static final String NUMBER_END = " ";
   private static final String STRING = "3";
   private static final String EMPTY_RANGE = "1";
+  private static final String EMPTY_MULTIRANGE = "0";
   private static final String NO_LOWER_BOUND = "2";
   private static final String BOUND = "3";
   private static final String NO_UPPER_BOUND = "4";
@@ -143,7 +144,7 @@ final class ContainerOrder {
 
   private static @Nullable String findMultirangeOrder(String text, Encoder bound) {
     if (text.equals("{}")) {
-      return LIST_END;
+      return EMPTY_MULTIRANGE;
     }
     if (!text.startsWith("{") || !text.endsWith("}")) {
       return null;

@@ -120,7 +120,9 @@ final class TableAttachment {
                   references.get(position),
                   isText ? "::text COLLATE \"C\"" : ""));
     }
-    session.execute("SET LOCAL enable_seqscan = on; SET LOCAL enable_hashjoin = on");
+    // No index serves the cast of a char(n), so a nested loop would be quadratic.
+    session.execute(
+        "SET LOCAL enable_seqscan = on; SET LOCAL enable_hashjoin = on; SET LOCAL enable_nestloop = off");
     List<String> orphans =
         session.queryStrings(
             "SELECT left(ROW(%1$s)::text, 200) FROM %2$s c WHERE num_nulls(%1$s) = 0 AND NOT EXISTS (SELECT FROM %3$s p WHERE %4$s) LIMIT 1"
@@ -129,6 +131,7 @@ final class TableAttachment {
                     tables.qualifyName(key.table()),
                     tables.qualifyName(key.parentTable()),
                     String.join(" AND ", comparisons)));
+    session.execute("SET LOCAL enable_nestloop TO DEFAULT");
     if (!orphans.isEmpty()) {
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED,

@@ -41,6 +41,8 @@ record UniqueIndex(
           || ' EXCEPTION WHEN syntax_error_or_access_rule_violation OR null_value_not_allowed THEN NULL; END',
         template, operand, x.indrelid::regclass, i.oid::regclass)), '' ORDER BY part.oid, template))
       FROM pg_class part JOIN pg_index x ON x.indexrelid = part.oid, LATERAL (VALUES
+        ('ALTER INDEX %1$s RESET (%4$s)',
+          (SELECT string_agg(option_name, ', ') FROM pg_options_to_table(i.reloptions)), part.relispartition AND part.relkind = 'i'),
         ('ALTER INDEX %1$s SET (%4$s)', array_to_string(part.reloptions, ', '), part.relkind = 'i'),
         ('ALTER INDEX %1$s SET TABLESPACE %4$I', (SELECT spcname::text FROM pg_tablespace WHERE oid = part.reltablespace), true),
         ('ALTER INDEX %1$s RENAME TO %4$I', part.relname::text, part.relispartition AND part.relname !~ '_(idx|key)\\d*$'),

@@ -188,6 +188,51 @@ class AlterationsTest extends TestServer {
   }
 
   @Test
+  void partitionsIndexDoesNotGetTheOptionsOfItsParent() {
+    runSql(
+        url,
+        """
+        CREATE TABLE events (id int, day int, code int, PRIMARY KEY (id, day),
+          UNIQUE (code, day) WITH (fillfactor = 60, deduplicate_items = off)) PARTITION BY RANGE (day);
+        CREATE TABLE events_1 (id int, day int, code int, PRIMARY KEY (id, day), UNIQUE (code, day));
+        CREATE TABLE events_2 (id int, day int, code int, PRIMARY KEY (id, day), UNIQUE (code, day) WITH (fillfactor = 70));
+        ALTER TABLE events ATTACH PARTITION events_1 DEFAULT;
+        ALTER TABLE events ATTACH PARTITION events_2 FOR VALUES FROM (0) TO (10)
+        """);
+    String options =
+        "SELECT concat(relname, reloptions) FROM pg_class WHERE relname LIKE 'events%code_day_key' ORDER BY 1";
+    List<String> original = runSql(url, options);
+
+    cluster.changeSchema(new SchemaChange.AlterAndAttachTables(List.of("events")));
+    cluster.changeSchema(new SchemaChange.DetachTable("events"));
+
+    assertThat(runSql(url, options)).hasSize(3).isEqualTo(original);
+  }
+
+  @Test
+  void orphanCheckOfAKeyWithACharColumnIsLinear() {
+    runSql(
+        url,
+        """
+        CREATE TABLE products (tenant int, sku char(12), name text, PRIMARY KEY (tenant, sku));
+        CREATE TABLE lines (id int PRIMARY KEY, tenant int NOT NULL, sku char(12));
+        INSERT INTO products SELECT g / 1000, 'SKU-' || g, repeat('x', 50) FROM generate_series(0, 19999) g;
+        INSERT INTO lines SELECT g, g / 1000, 'SKU-' || g FROM generate_series(0, 19999, 20) g;
+        ALTER TABLE lines ADD FOREIGN KEY (tenant, sku) REFERENCES products; ANALYZE products, lines
+        """);
+
+    cluster.changeSchema(new SchemaChange.AlterAndAttachTables(List.of("products", "lines")));
+    // A session publishes its statistics when it ends.
+    runSql(
+        url,
+        "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE usename = current_user AND pid <> pg_backend_pid()");
+
+    String readCount =
+        "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_user_tables WHERE relname = 'products'";
+    assertThat(Long.parseLong(runSql(url, readCount).getFirst())).isBetween(20_000L, 200_000L);
+  }
+
+  @Test
   void defaultPartitionOfAReferencedTableIsDropped() {
     runSql(
         url,

@@ -41,3 +41,6 @@ Unproved suspicions about 0.6.0 and its fixes, and what became of each.
 | The acceptance of one table with a constraint waits for an unrelated one | [Fixed](../bugs/bulk-acceptance-awaited-a-later-table.md) |
 | An orphan is not reported after two acceptances in turn | Refuted by a run: `ReattachedConstraintTest.linkedTablesThatAreBothStoppedAreAcceptedInTurn` |
 | An add that creates its row parses the text of a default | [Open](../bugs/add-parsed-the-text-of-a-default.md) |
+| `varchar(3) DEFAULT 'ab   '` is refused | [Fixed](../bugs/default-with-excess-spaces-was-refused.md) |
+| `DROP NOT NULL` is ignored, also by `table attach` | No bug: Twofold's schema may be stricter than the table, as after a dropped `CHECK`, and the manual now says so. A null is refused, by a run also as a default: `ChangedDefaultTest.nullDefaultAbortsAfterNotNullIsDroppedInPostgres`. |
+| A restored literal default of `timestamptz(0)` is not rounded | No bug: the copy is a plain `timestamp`, which rounds no value. `restore`, `export` and `import` now name that loss. |

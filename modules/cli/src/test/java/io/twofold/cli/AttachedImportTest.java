@@ -345,6 +345,28 @@ class AttachedImportTest {
   }
 
   @Test
+  void changedDefaultIsNamedAndIsNoValueForTheNullMark() throws IOException, SQLException {
+    attachTable(
+        "CREATE TABLE t (id int8 PRIMARY KEY, total int8 NOT NULL DEFAULT 1, time timestamptz(0))");
+    attachTable("ALTER TABLE t ALTER total SET DEFAULT 2");
+    Path file = Files.writeString(directory.resolve("marked.csv"), "id,total\n1,NULL\n");
+
+    importFile("rows.csv", "id,total\n2,\n").assertSuccess();
+    ImportFixtures.runImport(cluster, "--table", "t", "--null=NULL", file)
+        .assertFailure("line 2", "column total cannot be null");
+
+    assertThat(listValues("total")).containsExactly(Value.of(2));
+    assertThat(
+            CommandRun.run("table", "describe", "t", "--connect", cluster.getGrpcAddress())
+                .assertSuccess())
+        .contains("formerly 1");
+    assertThat(
+            TraitOmissions.listOmissions(cluster.getService().getCatalog().join(), Catalog.EMPTY))
+        .anyMatch(line -> line.matches(".*column total: .*the former default again"))
+        .anyMatch(line -> line.matches(".*column time: .*rounding of its fractional seconds"));
+  }
+
+  @Test
   void nullMarkIsNotTheDefaultOfATextHeldColumn() throws IOException, SQLException {
     attachTable("CREATE TABLE t (id int8 PRIMARY KEY, total numeric(20, 2) NOT NULL DEFAULT 0)");
     Path file = Files.writeString(directory.resolve("rows.csv"), "id,total\n1,NULL\n");

@@ -84,7 +84,7 @@ public record Catalog(
           id, schema, droppedIndexes, alteredVersion, attachedVersion, checkedColumns, newIndexes);
     }
 
-    Table withAlteredVersion(long newVersion) {
+    public Table withAlteredVersion(long newVersion) {
       return new Table(
           id, schema, droppedIndexes, newVersion, attachedVersion, checkedColumns, indexes);
     }

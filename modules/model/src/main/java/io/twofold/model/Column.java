@@ -314,6 +314,14 @@ public record Column(
         && (maxLength == 0 || (other.maxLength > 0 && other.maxLength <= maxLength));
   }
 
+  /**
+   * Returns whether PostgreSQL has replaced {@link #defaultValue}, which then is only the value in
+   * the stored rows that precede the column.
+   */
+  public boolean hasOutdatedDefault() {
+    return defaultValue != null && traits.hasComputedDefault() && !traits.isOpaque();
+  }
+
   /** Returns the length of a string or bytes default, and 0 for any other. */
   public int getDefaultByteCount() {
     return measureContent(defaultValue);

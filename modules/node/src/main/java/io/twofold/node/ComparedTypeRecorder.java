@@ -6,6 +6,7 @@ import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.SqlTraits;
 import io.twofold.model.StoreName;
+import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.replication.LeaderService;
@@ -25,7 +26,8 @@ import java.util.function.UnaryOperator;
  * Asks PostgreSQL which of the user's types in attached tables are no enums, and for the labels of
  * the others, and records the answer in the catalog. An attachment before cluster version 7 could
  * not, and an acceptance may follow a change of labels. Likewise it updates the recorded defaults
- * of the columns that are held as text, which only a restored or imported copy uses. Thread-safe.
+ * of the columns that are held as text, which only a restored or imported copy uses, and marks each
+ * other default that has changed as computed. Thread-safe.
  */
 final class ComparedTypeRecorder {
   private static final int POLL_INTERVAL_MS = 1_000;
@@ -38,11 +40,7 @@ final class ComparedTypeRecorder {
   /** By table id, the state for which the catalog is complete. */
   private final Map<Integer, TableState> inspectedStates = new ConcurrentHashMap<>();
 
-  private record TableState(long attachedVersion, List<String> indexedColumns) {
-    TableState(Catalog.Table table) {
-      this(table.attachedVersion(), EnumLabelLimits.listIndexedColumns(table));
-    }
-  }
+  private record TableState(Catalog.Table table, String definitionVersion) {}
 
   private ComparedTypeRecorder(SchemaChanger changer, List<String> newIndexColumns) {
     this.changer = changer;
@@ -52,15 +50,13 @@ final class ComparedTypeRecorder {
   /** Returns the service of the metadata shard's leader. */
   static LeaderService createService(SchemaChanger changer) {
     ComparedTypeRecorder recorder = new ComparedTypeRecorder(changer, List.of());
-    return LeaderService.createPeriodic(
-        POLL_INTERVAL_MS,
-        () -> recorder.runRound(changer.topology().getMetadata().catalog(), _ -> true));
+    return LeaderService.createPeriodic(POLL_INTERVAL_MS, recorder::pollTables);
   }
 
   /** Records the types of the tables among {@code stores}, before their attachment replies. */
   static CompletableFuture<?> recordTypes(
       SchemaChanger changer, Catalog catalog, Predicate<StoreName> stores) {
-    return new ComparedTypeRecorder(changer, List.of()).runRound(catalog, stores);
+    return new ComparedTypeRecorder(changer, List.of()).runRound(catalog, stores, Map.of());
   }
 
   /** Records the labels that {@code addition} needs and {@link EnumLabelLimits} has omitted. */
@@ -81,7 +77,7 @@ final class ComparedTypeRecorder {
     return columns.isEmpty()
         ? CompletableFuture.allOf()
         : new ComparedTypeRecorder(changer, columns)
-            .runRound(catalog, StoreName.ofTable(add.table())::equals);
+            .runRound(catalog, StoreName.ofTable(add.table())::equals, Map.of());
   }
 
   /**
@@ -113,23 +109,41 @@ final class ComparedTypeRecorder {
         && Feature.PRINTED_TYPES.isEnabledAt(metadata.state().clusterVersion());
   }
 
-  private CompletableFuture<?> runRound(Catalog catalog, Predicate<StoreName> stores) {
+  private CompletableFuture<?> pollTables() {
+    Catalog catalog = changer.topology().getMetadata().catalog();
+    if (!isEnabled()
+        || catalog.tables().values().stream().noneMatch(ComparedTypeRecorder::needsInspection)) {
+      return CompletableFuture.allOf();
+    }
+    return changer
+        .externalStores()
+        .requireRows("inspect the tables")
+        .readDefinitionVersions()
+        .thenCompose(versions -> runRound(catalog, _ -> true, versions));
+  }
+
+  private CompletableFuture<?> runRound(
+      Catalog catalog, Predicate<StoreName> stores, Map<Integer, String> definitionVersions) {
     CompletableFuture<?> round = CompletableFuture.allOf();
     if (!isEnabled()) {
       return round;
     }
     for (Catalog.Table table : catalog.tables().values()) {
-      if (needsInspection(table) && stores.test(StoreName.ofTable(table.schema().name()))) {
+      TableState state = new TableState(table, definitionVersions.getOrDefault(table.id(), ""));
+      if (needsInspection(table)
+          && !state.equals(inspectedStates.get(table.id()))
+          && stores.test(StoreName.ofTable(table.schema().name()))) {
         // The next round repeats a table that fails.
-        round = round.thenCompose(_ -> recordTypes(table).exceptionally(_ -> null));
+        round = round.thenCompose(_ -> recordTypes(state).exceptionally(_ -> null));
       }
     }
     return round;
   }
 
-  private boolean needsInspection(Catalog.Table table) {
-    return !new TableState(table).equals(inspectedStates.get(table.id()))
-        && table.schema().columns().stream()
+  /** The catalog alone defines a table that Twofold has created, until an acceptance. */
+  private static boolean needsInspection(Catalog.Table table) {
+    return table.attachedVersion() > 0
+        || table.schema().columns().stream()
             .anyMatch(column -> column.traits().isComparedAsEnum() || hasOpaqueDefault(column));
   }
 
@@ -144,15 +158,16 @@ final class ComparedTypeRecorder {
         .readColumns(table.schema().name());
   }
 
-  private CompletableFuture<Void> recordTypes(Catalog.Table table) {
+  private CompletableFuture<Void> recordTypes(TableState state) {
+    Catalog.Table table = state.table();
     return readColumns(table)
         .thenCompose(columns -> updateCatalog(table, columns))
-        .thenRun(() -> inspectedStates.put(table.id(), new TableState(table)));
+        .thenRun(() -> inspectedStates.put(table.id(), state));
   }
 
   private CompletableFuture<?> updateCatalog(Catalog.Table table, List<Column> columns) {
     Catalog local = changer.topology().getMetadata().catalog();
-    return addTypes(local, table, columns).version() == local.version()
+    return addTypesAndMarks(local, table, columns).version() == local.version()
         ? CompletableFuture.allOf()
         : requireUnchanged(local, table.schema().name())
             .thenCompose(
@@ -161,7 +176,8 @@ final class ComparedTypeRecorder {
                         .topology()
                         .updateMetadata(
                             metadata ->
-                                metadata.withCatalog(addTypes(metadata.catalog(), table, columns))))
+                                metadata.withCatalog(
+                                    addTypesAndMarks(metadata.catalog(), table, columns))))
             .thenCompose(metadata -> changer.activateCatalog(metadata.catalog()));
   }
 
@@ -176,6 +192,20 @@ final class ComparedTypeRecorder {
                 throw TwofoldException.unavailable("table " + name + " awaits an acceptance");
               }
             });
+  }
+
+  /** If {@code table} is outdated, the next poll marks its defaults. */
+  private Catalog addTypesAndMarks(Catalog catalog, Catalog.Table table, List<Column> columns) {
+    Catalog typed = addTypes(catalog, table, columns);
+    String name = table.schema().name();
+    if (!table.equals(catalog.tables().get(name))
+        || Detacher.isDetaching(catalog, Role.ROW, name)) {
+      return typed;
+    }
+    long newVersion = catalog.version() + 1;
+    Map<String, Catalog.Table> tables = new LinkedHashMap<>(typed.tables());
+    tables.put(name, markChangedDefaults(typed.getTable(name), columns, newVersion));
+    return tables.equals(typed.tables()) ? typed : typed.withTables(newVersion, tables);
   }
 
   /** {@code columns} may be outdated if the table has been attached again since. */
@@ -203,6 +233,33 @@ final class ComparedTypeRecorder {
             table.schema().name(),
             newIndexColumns);
     return changed.tables().equals(catalog.tables()) ? catalog : changed;
+  }
+
+  /**
+   * Leaves each default that differs from the stored one to dry runs. The recorded constant stays,
+   * since it is the value of an added column in older rows. The encoding of a command depends on
+   * whether its table has dry runs, so a mark ends the table's open transactions.
+   */
+  private static Catalog.Table markChangedDefaults(
+      Catalog.Table table, List<Column> storedColumns, long newVersion) {
+    TableSchema schema = table.schema();
+    TableSchema marked =
+        schema.mapColumns(
+            column ->
+                !schema.isKeyColumn(column.name()) && hasChangedDefault(column, storedColumns)
+                    ? column.withTraits(column.traits().withComputedDefault(true))
+                    : column);
+    return marked.equals(schema) ? table : table.withSchema(marked).withAlteredVersion(newVersion);
+  }
+
+  private static boolean hasChangedDefault(Column column, List<Column> storedColumns) {
+    return !column.traits().isComputed()
+        && storedColumns.stream()
+            .filter(stored -> stored.name().equals(column.name()))
+            .anyMatch(
+                stored ->
+                    stored.traits().hasComputedDefault()
+                        || !Objects.equals(stored.defaultValue(), column.defaultValue()));
   }
 
   private static Column updateDefault(Column column, List<Column> storedColumns) {

@@ -80,7 +80,7 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
 
   /** A literal, as {@code pg_get_expr} prints it. */
   private static final Pattern CONSTANT =
-      Pattern.compile("(?:true|false|NULL|[\\d.]+|(?:'[^']*')+)(?:::[a-z ]+)?");
+      Pattern.compile("(?:true|false|NULL|[\\d.]+|(?:'[^']*')++)(?:::[a-z ]+)?");
 
   /** Likewise for a type that is held as text, which may also be an array of literals. */
   private static final Pattern OPAQUE_CONSTANT =
@@ -225,7 +225,7 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
               "SELECT (%s)::%s".formatted(expression, SqlType.formatType(column.withMaxLength(0))),
               row -> Optional.ofNullable(SqlType.readValue(row, 1, column)))
           .getFirst()
-          .map(column::withDefault)
+          .map(value -> column.withDefault(trimExcessSpaces(value, column.maxLength())))
           .orElseThrow(
               () ->
                   createError(
@@ -243,6 +243,19 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
             column
                 .traits()
                 .withComputedDefault(!usesSequence && !stored.keyNames.contains(sql.name())));
+  }
+
+  /** An assignment to {@code varchar(maxLength)} drops an excess that consists of spaces. */
+  private static Value trimExcessSpaces(Value value, int maxLength) {
+    if (maxLength == 0
+        || !(value instanceof Value.Text(String text))
+        || text.codePointCount(0, text.length()) <= maxLength) {
+      return value;
+    }
+    int end = text.offsetByCodePoints(0, maxLength);
+    return text.chars().skip(end).allMatch(each -> each == ' ')
+        ? Value.of(text.substring(0, end))
+        : value;
   }
 
   /** Dry runs still compute this default, but a restore or an import keeps only a constant. */

@@ -330,6 +330,15 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   @Override
+  public Map<Integer, String> readDefinitionVersions(String foundingId) throws DatabaseException {
+    return runOnPooledSession(
+        session -> {
+          session.selectCluster(foundingId);
+          return TableMonitor.queryDefinitionVersions(session, foundingId);
+        });
+  }
+
+  @Override
   public List<Column> readColumns(String foundingId, String name) throws DatabaseException {
     return runOnPooledSession(
         session -> {

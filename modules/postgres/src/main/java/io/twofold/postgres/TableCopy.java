@@ -38,7 +38,7 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
   private static final String STATE =
       """
       SELECT version, obj_description(c.oid, 'pg_class') = version, pg_total_relation_size(c.oid) >= %d, relhastriggers
-      FROM to_regclass(?) relation CROSS JOIN md5(%s) version LEFT JOIN pg_class c ON c.oid = to_regclass(?)
+      FROM to_regclass(?) relation CROSS JOIN md5(%s || ?::text) version LEFT JOIN pg_class c ON c.oid = to_regclass(?)
       """
           .formatted(MAX_COPY_BYTES, TableMonitor.DEFINITION_VERSION);
 
@@ -96,6 +96,8 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
                     new State(
                         row.getString(1), row.getBoolean(2), row.getBoolean(3), row.getBoolean(4)),
                 table.getQualifiedName(),
+                // The copy has only these defaults, and the catalog follows a change with a delay.
+                streamComputedDefaultColumns().map(Column::name).toList().toString(),
                 getCopyName())
             .getFirst();
     if (!state.isCurrent()) {
@@ -302,14 +304,16 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
           "ALTER TABLE %s ENABLE ALWAYS TRIGGER %s".formatted(getCopyName(), trigger.quotedName()));
     }
     session.execute(String.join("; ", statements));
-    Stream<Column> computedColumns =
-        table.getTable().schema().columns().stream()
-            .filter(column -> column.traits().hasComputedDefault());
-    if (!listColumnsWithUserCode(computedColumns).isEmpty()) {
+    if (!listColumnsWithUserCode(streamComputedDefaultColumns()).isEmpty()) {
       session.execute(ObservedWrite.CREATE_EXPLAIN_FUNCTION);
     }
     session.commitAndChain();
     return !triggers.isEmpty();
+  }
+
+  private Stream<Column> streamComputedDefaultColumns() {
+    return table.getTable().schema().columns().stream()
+        .filter(column -> column.traits().hasComputedDefault());
   }
 
   private @Nullable String runInsert(RowDryRun dryRun, ObservedWrite write) throws SQLException {

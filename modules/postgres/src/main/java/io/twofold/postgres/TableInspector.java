@@ -209,6 +209,14 @@ final class TableInspector {
   List<Column> readColumns() throws SQLException {
     StoredDefinition stored = new StoredDefinition(List.of());
     new ColumnInspector(session, qualifiedName, stored).readColumns(true);
+    if (!stored.violations.isEmpty()) {
+      StoredDefinition withoutDefaults = new StoredDefinition(List.of());
+      new ColumnInspector(session, qualifiedName, withoutDefaults).readColumns(false);
+      withoutDefaults.columns.forEach(
+          (columnName, column) ->
+              stored.columns.putIfAbsent(
+                  columnName, column.withTraits(column.traits().withComputedDefault(true))));
+    }
     return List.copyOf(stored.columns.values());
   }
 

@@ -1,6 +1,7 @@
 package io.twofold.postgres;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 
 import io.twofold.model.Catalog;
 import io.twofold.rowstore.external.RowDatabase.TableProblem;
@@ -52,6 +53,12 @@ final class TableMonitor {
           .formatted(
               TableGuard.HAS_RECORDED_COLUMNS, TableGuard.HAS_RECORDED_GUARD, DEFINITION_VERSION);
 
+  private static final String DEFINITION_VERSIONS =
+      """
+      SELECT table_id, md5(concat(%s)) FROM twofold_internal.tables WHERE founding_id = ?
+      """
+          .formatted(DEFINITION_VERSION);
+
   private static final String RECORD_CHANGE =
       """
       UPDATE twofold_internal.tables t SET guard_state = 'CHANGED'
@@ -78,6 +85,15 @@ final class TableMonitor {
     return ("table %s was replaced or moved, or its columns, its publication or its twofold_guard triggers were changed outside Twofold,"
             + " so its rows may have changed; 'table attach' accepts them as they are")
         .formatted(tableName);
+  }
+
+  /** Returns a hash of each table's {@link #DEFINITION_VERSION} by table id. */
+  static Map<Integer, String> queryDefinitionVersions(SqlSession session, String foundingId)
+      throws SQLException {
+    return session
+        .query(DEFINITION_VERSIONS, row -> Map.entry(row.getInt(1), row.getString(2)), foundingId)
+        .stream()
+        .collect(toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   /** Returns the problems of {@code tables} by table id. */

@@ -17,7 +17,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * DDL of other programs on the partitions, generated columns, enums and names of attached tables.
@@ -305,9 +304,6 @@ class OutsideDefinitionTest extends AttachedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "clients10-3: only the first attachment reads a constant default",
-      withExceptions = AssertionError.class)
   void attachmentAcceptsAChangedConstantDefault() {
     attachTables("CREATE TABLE t (id int PRIMARY KEY, role text DEFAULT 'admin')");
     runSql(url, "ALTER TABLE t ALTER role SET DEFAULT 'viewer'");

@@ -159,8 +159,10 @@ final class CsvRowParser implements RecordParser {
   private @Nullable Value parseField(Column column, @Nullable String field) {
     if (field == null
         && hasNullMark()
-        && (!column.traits().isComputed() || column.traits().isOpaque())) {
-      // The mark stands for no constant default, and that of an opaque column counts as computed.
+        && (!column.traits().isComputed()
+            || column.traits().isOpaque()
+            || column.hasOutdatedDefault())) {
+      // The mark stands for no constant default, and an opaque or changed one counts as computed.
       return Value.NULL;
     }
     hasEmptyFieldForNull |= field == null && column.nullable();

@@ -2,6 +2,7 @@ package io.twofold.transfer;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
 import io.twofold.model.SqlTraits;
 import io.twofold.transaction.textheld.TextHeldType;
 import java.util.ArrayList;
@@ -30,6 +31,14 @@ public final class TraitOmissions {
                         .findAny()
                         .orElse(SqlTraits.NONE);
                 List<String> omissions = listOmissions(column.traits(), keptTraits);
+                if (column.type() == ColumnType.TIMESTAMP
+                    && column.traits().isChecked()
+                    && !keptTraits.isChecked()) {
+                  omissions.add("any rounding of its fractional seconds");
+                }
+                if (column.hasOutdatedDefault() && !keptTraits.isComputed()) {
+                  omissions.add("the change of its default, so they get the former default again");
+                }
                 if (!keptTraits.isOpaque()) {
                   omissions.addAll(listUncheckedIndexes(table, column));
                 }

@@ -306,7 +306,7 @@ public final class TableCommand {
                   : " (" + column.traits().describe() + ")"),
           schema.partitionKey().contains(column.name()) ? "partition" : keyKind,
           column.nullable() ? "yes" : "no",
-          formatValue(column.defaultValue()),
+          (column.hasOutdatedDefault() ? "formerly " : "") + formatValue(column.defaultValue()),
           formatValue(column.min()),
           formatValue(column.max()));
     }

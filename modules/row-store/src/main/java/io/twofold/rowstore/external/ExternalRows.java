@@ -272,6 +272,12 @@ public final class ExternalRows implements ExternalStore {
     return submit(database, () -> database.readColumns(foundingId.get(), name));
   }
 
+  /** See {@link RowDatabase#readDefinitionVersions}. */
+  public CompletableFuture<Map<Integer, String>> readDefinitionVersions() {
+    RowDatabase database = servers.getFirst().database();
+    return submit(database, () -> database.readDefinitionVersions(foundingId.get()));
+  }
+
   public CompletableFuture<List<Long>> fetchNextValues(SequenceRequest request) {
     if (Feature.LOGGED_SEQUENCES.isEnabledAt(timerLoop.getClusterVersion())) {
       return sequences.fetchNextValues(request);

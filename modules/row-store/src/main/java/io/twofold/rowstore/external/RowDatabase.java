@@ -282,7 +282,15 @@ public interface RowDatabase extends AutoCloseable {
     return null;
   }
 
-  /** Returns a table's columns with the types and defaults that an attachment would record now. */
+  /** Returns, by table id, a text that changes with the table's definition. */
+  default Map<Integer, String> readDefinitionVersions(String foundingId) throws DatabaseException {
+    return Map.of();
+  }
+
+  /**
+   * Returns a table's columns with the types and defaults that an attachment would record now. A
+   * default that it would refuse counts as computed.
+   */
   default List<Column> readColumns(String foundingId, String name) throws DatabaseException {
     return List.of();
   }

@@ -15,5 +15,5 @@
 | A former directory is recognized only if its node's record has the latest generation. | [Fixed](../bugs/former-directory-joined-a-later-generation.md) |
 | A former directory never gets the lease in a salvaged cluster. | [Fixed](../bugs/salvaged-former-directory-got-no-lease.md) |
 | A node that has moved back lacks the lease while one of its shards has no leader. | No bug, by reading: nothing shows yet that it is current, and `accept-move` ends the wait. |
-| The metadata shard starts on old images that lack a schema change, but no member. | Not examined by a run. By reading, no node compares the versions; [why not](../bugs/images-of-all-founders-served-beside-a-later-member.md). |
+| The metadata shard starts on old images that lack a schema change, but no member. | [Open](../bugs/images-lost-a-schema-change-unnoticed.md), shown in the simulator. |
 | A moved node counts as settled before it has its lease. | [Fixed](../bugs/moved-node-was-settled-without-its-lease.md) |

@@ -337,11 +337,23 @@ public final class Topology {
     recoveryMember.findWarning().ifPresent(warnings::add);
     recoveryDriver.findWarning().ifPresent(warnings::add);
     findCoordinatorLoss().ifPresent(warnings::add);
+    cache.findDivergentCopy().map(this::describeLostMembers).ifPresent(warnings::add);
     addressCheck.findIgnoredEntry(getMetadata()).ifPresent(warnings::add);
     if (getMetadata().state().hasFoundingId()) {
       warnings.addAll(sharedSettings.listContradictions(config.settings(), getMetadata().state()));
     }
     return health.createHeartbeat(incarnation, getMetadata().version(), warnings);
+  }
+
+  private String describeLostMembers(ClusterMetadata divergentCopy) {
+    return ("the metadata lacks the members %s, which another node's copy has. Keep their data"
+            + " directories, which may hold the only copies of commits. If they belong to a copy of"
+            + " this cluster, stop them and restart the other nodes")
+        .formatted(
+            divergentCopy.listNodes().stream()
+                .filter(node -> !getMetadata().hasMember(node.id()))
+                .map(NodeConfig::name)
+                .toList());
   }
 
   private void queueHeartbeat() {
@@ -360,6 +372,7 @@ public final class Topology {
     identity.advanceClusterIdentity(getMetadata().state());
     identity.exchangeRemovedNodes(getMetadata());
     bootstrap.onHeartbeatInterval();
+    cache.findDivergentCopy().ifPresent(_ -> bootstrap.getCoordinatorLoss().onLostMember());
     bootstrap
         .getCoordinatorLoss()
         .onHeartbeatInterval(shard -> getLiveLeaderNodeId(shard) != ShardRouter.NO_LEADER);
@@ -370,6 +383,7 @@ public final class Topology {
       MetadataService service = metadataService;
       if (service != null && !getEpoch().isSalvaged()) {
         service.compareWithCopy(getMetadata(), bootstrap.getCoordinatorLoss()::onLostMember);
+        cache.findDivergentCopy().ifPresent(service::compareWithDivergentCopy);
       }
     }
     if (!requireNonNull(listener).hasMetadataReplica() && bootstrap.trySurveyPeers()) {
@@ -381,14 +395,21 @@ public final class Topology {
   private final class MetadataObserver implements MetadataCache.Observer {
     @Override
     public boolean prepareAdoption(ClusterMetadata newer) {
-      // A version that lacks a member is from old disks, and would delete that member's replicas.
-      if ((newer.lacksMemberOf(getMetadata()) && !getEpoch().isSalvaged())
+      if ((isFromOldDisks(newer) && !getEpoch().isSalvaged())
           || addressCheck.haltIfOwnAddressDiffers(newer, loop)
           || identity.haltIfUnsupported(newer.state())) {
         return false;
       }
       identity.advanceClusterIdentity(newer.state());
       return true;
+    }
+
+    /** Such a version would delete replicas that may hold the only copies of commits. */
+    private boolean isFromOldDisks(ClusterMetadata newer) {
+      ClusterMetadata known = getMetadata();
+      return newer.lacksMemberOf(known)
+          || (newer.removesReplicaOf(known, runtime.nodeId())
+              && newer.changeLog().lacksChangeOf(known.changeLog()));
     }
 
     @Override
@@ -412,11 +433,6 @@ public final class Topology {
       runtime.setRevokedCertificates(getMetadata().listRemovedNodeNames());
       listener.onMetadata(getMetadata(), cache.isCurrent());
       queueHeartbeat();
-    }
-
-    @Override
-    public void onLostMember() {
-      bootstrap.getCoordinatorLoss().onLostMember();
     }
 
     @Override

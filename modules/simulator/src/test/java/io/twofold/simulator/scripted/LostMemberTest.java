@@ -38,25 +38,71 @@ final class LostMemberTest extends RecoverableCluster {
     world.runFor(10_000);
     assertThat(tryReadCounts(first)).isEmpty();
 
-    stopAllNodes();
-    FOUNDER_IDS.forEach(nodeId -> getHost(nodeId).restoreImage(currentImages.get(nodeId)));
-    startAllNodes();
-    world.runFor(10_000);
+    restoreCurrentDisks();
     assertThat(tryReadCounts(first, second)).containsExactly(1L, 1L);
     createCollections(1);
   }
 
-  @Test
-  void addingTheMemberAgainResumesNoImage() {
+  @ParameterizedTest
+  @CsvSource({"0, 0", "30, 0", "30, 3"})
+  void addingTheMemberAgainResumesNoImage(int imageChangeCount, int gatewayId) {
     runImagesWithoutMember(false);
+    createCollections(imageChangeCount);
     connectMember(false);
 
-    var _ =
-        getService()
-            .changeCluster(new ClusterChange.AddNodes(List.of(getHost(3).config().toNewNode())));
-    world.runFor(15_000);
+    addMemberAgain(gatewayId);
 
     assertThat(tryReadCounts(first)).isEmpty();
+    assertThat(countDeletedReplicas()).isZero();
+  }
+
+  @Test
+  void memberThatTheImagesAddBeforeItsReturnKeepsItsReplicas() {
+    connectMemberThatImagesHaveAdded();
+
+    assertThat(countDeletedReplicas()).isZero();
+    restoreCurrentDisks();
+    assertThat(tryReadCounts(first, second)).containsExactly(1L, 1L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "repairs10-1: the images lack no member once they have added it themselves",
+      withExceptions = MultipleFailuresError.class)
+  void imagesThatAddTheMemberBeforeItsReturnStop() {
+    connectMemberThatImagesHaveAdded();
+
+    String warnings = getNodeWarnings(getHost(0), getHost(0));
+    assertAll(() -> assertThat(warnings).contains("has lost a commit"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30})
+  void imagesStayStoppedWhileTheMemberIsDown(int imageChangeCount) {
+    runImagesWithoutMember(false);
+    createCollections(imageChangeCount);
+    connectMember(false);
+
+    getHost(3).machine().crash(CrashMode.PROCESS_KILL);
+    world.runFor(10_000);
+
+    assertThat(tryReadCounts(first)).isEmpty();
+    assertThat(getNodeWarnings(getHost(0), getHost(0))).contains("has lost a commit");
+  }
+
+  /** The cluster may be the original, and the member that of a copy. */
+  @Test
+  void stopForAnOlderCopyNamesTheMemberAndEndsWithARestartWithoutIt() {
+    runImagesWithoutMember(false);
+    createCollections(30);
+    connectMember(false);
+    assertThat(getNodeWarnings(getHost(0), getHost(0))).contains("lacks the members [node-3]");
+
+    stopAllNodes();
+    FOUNDER_IDS.forEach(nodeId -> getHost(nodeId).machine().start());
+    world.runFor(10_000);
+
+    assertThat(tryReadCounts(first)).containsExactly(0L);
   }
 
   @Test
@@ -67,6 +113,20 @@ final class LostMemberTest extends RecoverableCluster {
     assertThat(salvageWithout()).isNotEmpty();
 
     assertThatNoException().isThrownBy(() -> takeBackup("salvaged"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "repairs10-1: a recovery asks only the members of the newest metadata",
+      withExceptions = MultipleFailuresError.class)
+  void imagesThatPassedTheVersionOfTheMemberCanBeSalvaged() {
+    runImagesWithoutMember(false);
+    createCollections(30);
+    connectMember(false);
+
+    List<String> losses = salvageWithout();
+
+    assertAll(() -> assertThat(losses).isNotEmpty());
   }
 
   @ParameterizedTest
@@ -111,6 +171,25 @@ final class LostMemberTest extends RecoverableCluster {
     assertAll(() -> assertThat(counts).doesNotContain(0L));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "no node compares the catalog of the metadata shard with that of a copy",
+      withExceptions = MultipleFailuresError.class)
+  void imagesThatLackOnlyASchemaChangeStop() {
+    startCluster(StoreKind.ROWS);
+    cluster.waitUntilSettled();
+    List<Host.Image> coordinatorImages = takeImages(3);
+    createCollections(1);
+    world.runFor(1_000);
+
+    rebootOnImages(coordinatorImages);
+
+    boolean isServing = !tryReadCounts(first).isEmpty();
+    boolean hasCollection =
+        isServing && waitFor(getService().getCatalog()).collections().containsKey("c0");
+    assertAll(() -> assertThat(hasCollection).as("the catalog has c0").isEqualTo(isServing));
+  }
+
   private void runImagesWithoutMember(boolean isMemberRunning) {
     startThreeNodes();
     List<Host.Image> images = takeImages(3);
@@ -134,6 +213,35 @@ final class LostMemberTest extends RecoverableCluster {
       getHost(3).machine().start();
     }
     world.runFor(2_000);
+  }
+
+  private void connectMemberThatImagesHaveAdded() {
+    runImagesWithoutMember(false);
+    createCollections(30);
+    addMemberAgain(0);
+    connectMember(false);
+    world.runFor(10_000);
+  }
+
+  private void restoreCurrentDisks() {
+    stopAllNodes();
+    FOUNDER_IDS.forEach(nodeId -> getHost(nodeId).restoreImage(currentImages.get(nodeId)));
+    startAllNodes();
+    world.runFor(10_000);
+  }
+
+  private void addMemberAgain(int gatewayId) {
+    var _ =
+        getHost(gatewayId)
+            .node()
+            .cluster()
+            .changeCluster(new ClusterChange.AddNodes(List.of(getHost(3).config().toNewNode())));
+    world.runFor(15_000);
+  }
+
+  /** Returns the number of replicas that node 3 has deleted since its start. */
+  private double countDeletedReplicas() {
+    return getHost(3).machine().runtime().meters().counter("twofold.replicas.deleted").count();
   }
 
   /** Returns the images of the first {@code nodeCount} nodes. */

@@ -49,6 +49,16 @@ public record ChangeLog(long forgottenVersion, List<Entry> entries) implements M
     return entries.stream().anyMatch(entry -> entry.requestId == requestId);
   }
 
+  /**
+   * Returns whether {@code other} has a change that this log neither lists nor has forgotten, and
+   * so is no ancestor of it.
+   */
+  public boolean lacksChangeOf(ChangeLog other) {
+    return other.entries.stream()
+        .filter(entry -> !entry.isFence() && !entry.isReceipt())
+        .anyMatch(entry -> entry.version > forgottenVersion && find(entry.requestId).isEmpty());
+  }
+
   public boolean hasChangedSince(long version, ChangeSubject subject) {
     return entries.stream()
         .anyMatch(

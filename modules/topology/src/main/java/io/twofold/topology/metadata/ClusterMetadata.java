@@ -210,6 +210,12 @@ public record ClusterMetadata(
     return version > 0 && !getPlacement(shard).getHolders().contains(nodeId);
   }
 
+  /** Returns whether {@code other} places a shard on {@code nodeId} that this version does not. */
+  public boolean removesReplicaOf(ClusterMetadata other, int nodeId) {
+    return other.placement.keySet().stream()
+        .anyMatch(shard -> !other.hasMovedFrom(shard, nodeId) && hasMovedFrom(shard, nodeId));
+  }
+
   public boolean holdsReplica(int nodeId) {
     return placement.values().stream().anyMatch(shard -> shard.getHolders().contains(nodeId));
   }

@@ -4,6 +4,8 @@ import io.twofold.replication.Endpoint;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.topology.health.LeaderDirectory;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a node's {@link MetadataCopy} current, from the metadata shard and from any peer with a
@@ -19,9 +21,6 @@ public final class MetadataCache {
     void onChanged();
 
     void onStored();
-
-    /** Another node's copy is no newer than this one, but has a member that this one lacks. */
-    void onLostMember();
   }
 
   private static final int REQUEST_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 1;
@@ -35,6 +34,9 @@ public final class MetadataCache {
   private final MetadataExchange exchange;
   private boolean hasRequestedCopy;
   private volatile boolean isCurrent;
+
+  /** Not stored, so that a node of a copied cluster cannot stop the original for good. */
+  private @Nullable ClusterMetadata divergentCopy;
 
   public MetadataCache(
       NodeRuntime runtime, LeaderDirectory leaders, ClusterMetadata initial, Observer observer) {
@@ -92,9 +94,17 @@ public final class MetadataCache {
     }
   }
 
+  /**
+   * Returns the last copy that a peer has sent which was no newer than this node's, if it has a
+   * member that this node's still lacks. Called on the first loop.
+   */
+  public Optional<ClusterMetadata> findDivergentCopy() {
+    return Optional.ofNullable(divergentCopy).filter(getMetadata()::lacksMemberOf);
+  }
+
   private void onPeerCopy(ClusterMetadata peerCopy) {
     if (peerCopy.version() <= getMetadata().version() && getMetadata().lacksMemberOf(peerCopy)) {
-      observer.onLostMember();
+      divergentCopy = peerCopy;
     }
     adoptIfNewer(peerCopy);
   }

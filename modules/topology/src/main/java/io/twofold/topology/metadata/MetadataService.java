@@ -31,7 +31,7 @@ public final class MetadataService {
   private final ToLongFunction<ShardId> leaderTerms;
   private final Consumer<ClusterMetadata> observer;
   private volatile ClusterMetadata current;
-  private boolean hasLostCommit;
+  private volatile boolean hasLostCommit;
 
   private MetadataService(
       ReplicatedStore store,
@@ -87,6 +87,16 @@ public final class MetadataService {
           onLoss.run();
         };
     store.loop().execute(() -> store.confirmLeadership(onConfirmed));
+  }
+
+  /**
+   * Ignores all later proposals if the shard lacks a member of {@code divergentCopy}, since adding
+   * that member again would hide the loss. Thread-safe.
+   */
+  public void compareWithDivergentCopy(ClusterMetadata divergentCopy) {
+    if (current.lacksMemberOf(divergentCopy)) {
+      hasLostCommit = true;
+    }
   }
 
   private static void loadMetadata(

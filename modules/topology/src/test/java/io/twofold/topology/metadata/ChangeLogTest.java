@@ -5,9 +5,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class ChangeLogTest {
+  @Test
+  void logLacksNoChangeOfAnAncestorWhateverItHasEvicted() {
+    ChangeLog ancestor = ChangeLog.EMPTY;
+    ChangeLog log = ChangeLog.EMPTY;
+    for (long version = 1; version <= 4 * ChangeLog.MAX_ENTRIES; version++) {
+      ChangeLog previous = log;
+      log =
+          version % 2 == 0
+              ? log.append(new ChangeLog.Entry(version, version, "changed"))
+              : log.appendFences(version, Set.of("fenced"))
+                  .appendReceipts(version, List.of(version, -version));
+      assertThat(log.lacksChangeOf(previous)).isFalse();
+      assertThat(log.lacksChangeOf(ancestor)).isFalse();
+      assertThat(previous.lacksChangeOf(log)).isEqualTo(version % 2 == 0);
+      ancestor = version == 10 ? log : ancestor;
+    }
+  }
+
   @Test
   void evictedFenceExpiresEarlierTokensPermanently() {
     Set<String> subjects =

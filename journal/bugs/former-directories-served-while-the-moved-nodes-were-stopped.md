@@ -15,7 +15,7 @@ The remainder of [`history7-3`](former-directories-join-the-lease-through-an-unm
 **Cost.** Most replicas of a shard that move back at the same time need `accept-move`. A database gets up to eight more records for each node, which have no generation, like those of removed nodes.
 
 **During an outage.** Only the databases know the former directories. Those that start while none answers resume after 2 s, since waiting would stop the other shards after an ordinary reboot during an outage. They then passed as recovered, and got the lease.
-Now a process that could not read the records in those 2 s takes no lease while most voters of one of its shards run in former directories. That includes the unmoved node. The error names them and `accept-move`. It affects no cluster whose nodes never returned to a directory.
+Now a process that could not read the records in those 2 s takes no lease while most voters of one of its shards run in former directories. That includes the unmoved node, [unless a voter has kept the lease](nodes-that-moved-back-during-an-outage-got-no-lease.md). The error names them and `accept-move`. It affects no cluster whose nodes never returned to a directory.
 The tests are `formerDirectoriesThatStartDuringAnOutageOfTheDatabasesServeNoStaleRead`, `majorityThatMovesBackDuringAnOutageServesOnceAnOperatorAcceptsIt` and `movedClusterResumesAloneAfterARebootDuringAnOutage`.
 
 **What remains.** A restart once the database answers forgets that start: `formerDirectoriesThatRestartAfterAnOutageOfTheDatabasesServeNoStaleRead` is expected to fail. By reading, an unmoved node that has kept running keeps its lease too.

@@ -135,6 +135,9 @@ public final class NodeLease {
   /** Whether a poll has read the records before any replica could resume without proof. */
   private boolean hasReadAtStart;
 
+  /** By node id, the first record that this process has read from that node's present holder. */
+  private final Map<Integer, State> firstStates = new TreeMap<>();
+
   private volatile Supplier<List<Map<Integer, String>>> voterHolders = List::of;
   private volatile boolean areReplicasRecovered;
   private boolean isMoveAccepted;
@@ -253,7 +256,8 @@ public final class NodeLease {
         problem =
             TwofoldException.unavailable(
                 ("nodes %s run in data directories that they have left, and may lack commits. If they"
-                        + " have moved back with all of their data, create the file %s in each")
+                        + " have moved back with all of their data, create the file %s in each."
+                        + " Otherwise stop all nodes before you start any in its current directory")
                     .formatted(supersededIds, ACCEPT_MOVE_FILE_NAME));
       } else if (states.isEmpty()) {
         // The database may not record the cluster yet, or have lost the records in a failover.
@@ -332,9 +336,16 @@ public final class NodeLease {
 
   /**
    * Returns the voters in former directories that are a majority of one of this node's shards, or
-   * none. They may have resumed that shard while the database did not answer.
+   * none. They may have resumed that shard while the database did not answer. A voter that has kept
+   * the lease exempts its shard, since the others may have moved back beside it one at a time.
    */
   private List<Integer> findSupersededMajority(Map<Integer, State> states) {
+    states.forEach(
+        (nodeId, state) ->
+            firstStates.merge(
+                nodeId,
+                state,
+                (first, latest) -> first.holder().equals(latest.holder()) ? first : latest));
     for (Map<Integer, String> holders : voterHolders.get()) {
       List<Integer> supersededIds =
           holders.keySet().stream()
@@ -342,13 +353,23 @@ public final class NodeLease {
                   id ->
                       new FormerDirectories(id, states).isSuperseded(holders.getOrDefault(id, "")))
               .toList();
-      if (2 * supersededIds.size() > holders.size()) {
+      if (2 * supersededIds.size() > holders.size() && !hasRenewingVoter(holders, states)) {
         // Asks the peers again, since they may restart in their current directories.
         var _ = claimant.peerHolders().get();
         return supersededIds;
       }
     }
     return List.of();
+  }
+
+  private boolean hasRenewingVoter(Map<Integer, String> holders, Map<Integer, State> states) {
+    return states.entrySet().stream()
+        .filter(entry -> entry.getValue().holder().equals(holders.get(entry.getKey())))
+        .anyMatch(
+            entry ->
+                entry.getValue().renewalCount()
+                        - requireNonNull(firstStates.get(entry.getKey())).renewalCount()
+                    > MAX_FOREIGN_RENEWAL_COUNT);
   }
 
   private boolean isFormerDirectory(Map<Integer, State> states) {

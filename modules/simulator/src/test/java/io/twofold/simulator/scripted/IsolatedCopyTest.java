@@ -186,6 +186,24 @@ final class IsolatedCopyTest extends ScriptedCluster {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "repairs10-3: the current directory follows the shard that the former ones resumed",
+      withExceptions = MultipleFailuresError.class)
+  void currentDirectoryThatReturnsBesideAFormerOneServesNoStaleRead() {
+    startFormerDirectoriesDuringOutage();
+    Host current = cluster.hosts().get(3);
+    Host twin = copy.hosts().get(3);
+    twin.machine().crash(CrashMode.POWER_LOSS);
+    twin.setDirectoryPath("/moved");
+    twin.restoreImage(current.takeImage());
+    twin.machine().start();
+
+    Reply reply = readFromCopy();
+
+    assertAll(() -> assertThat(reply.results()).map(Tally::parseCount).doesNotContain(1L));
+  }
+
+  @Test
   void clusterThatMovesBackServesOnceAnOperatorAcceptsThatOnOneNode() throws IOException {
     for (String path : List.of("/moved", "/data")) {
       crashHosts(cluster.hosts(), CrashMode.POWER_LOSS);
@@ -229,6 +247,19 @@ final class IsolatedCopyTest extends ScriptedCluster {
     }
     world.runFor(NodeLease.TIMEOUT_AFTER_FAILURE.toMillis() + 5_000);
 
+    assertOriginalIsIntact();
+  }
+
+  @Test
+  void majorityThatMovesBackOneAtATimeDuringAnOutageResumesAlone() {
+    List<Host> moved = cluster.hosts().subList(3, 5);
+    moveOneAtATime(moved, "/moved");
+
+    runDuringOutage(() -> moveOneAtATime(moved, "/data"), world);
+    world.runFor(NodeLease.TIMEOUT_AFTER_FAILURE.toMillis() + 5_000);
+
+    cluster.hosts().get(5).machine().crash(CrashMode.POWER_LOSS);
+    world.runFor(3_000);
     assertOriginalIsIntact();
   }
 
@@ -303,18 +334,21 @@ final class IsolatedCopyTest extends ScriptedCluster {
   /** Moves two nodes of each role, one at a time. Then stops the others, and returns them. */
   private List<Host> leaveNodesBehind() {
     List<Host> unmoved = cluster.hosts().stream().filter(host -> host.id() % 3 == 2).toList();
-    for (Host host : cluster.hosts()) {
-      if (!unmoved.contains(host)) {
-        host.machine().crash(CrashMode.POWER_LOSS);
-        host.setDirectoryPath("/moved");
-        host.machine().start();
-        world.runFor(4_000);
-      }
-    }
+    moveOneAtATime(
+        cluster.hosts().stream().filter(host -> !unmoved.contains(host)).toList(), "/moved");
     assertOriginalIsIntact();
     world.runFor(2_000);
     crashHosts(unmoved, CrashMode.PROCESS_KILL);
     return unmoved;
+  }
+
+  private void moveOneAtATime(List<Host> hosts, String path) {
+    for (Host host : hosts) {
+      host.machine().crash(CrashMode.POWER_LOSS);
+      host.setDirectoryPath(path);
+      host.machine().start();
+      world.runFor(4_000);
+    }
   }
 
   /** The former directories and the unmoved nodes lack the second increment of {@link #first}. */

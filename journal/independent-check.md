@@ -547,6 +547,15 @@ Another model, which wrote none of them either, read the later changes of tests:
 | `e34036c6`, `99bcf7c7`, `9ce0fcd5` | `LateAnswerTest` | Only additions. |
 | `a1235e36` | `StubCluster` | As strict. Its nodes report version 7 instead of 0, and the new refusal is INVALID too, which the tests of a successful finalization exclude. |
 
+A further model, which wrote neither commit, read these:
+
+| Commit | Test | Verdict |
+|---|---|---|
+| `76e408d1` | `LateAnswerTest`, `LostMemberTest` | Stricter: an expected failure now has to pass, and the rest is new. |
+| `5b055f6a` | `IsolatedCopyTest` | Stricter: the former expected failure demands the refusal, and then the later commit. |
+| `5b055f6a` | `SalvagedLeaseTest` | Weaker: it no longer read the commit. The removed restore could not pass, since it reused the database. The test now reads the commit from the backup. |
+| `5b055f6a` | `LostMemberTest.stoppedImagesCanBeSalvaged` | Stricter for images below the member's version, but the case above it was dropped, in which nothing is salvaged. It is back, and [expected to fail](bugs/adding-a-lost-member-deleted-its-replicas.md). |
+
 ### Mutations of the fixes for PostgreSQL and imports
 
 Each of 39 mutations disabled one line of a fix, or restored the former one. Several shared a build, each with its own test from the bug's file. The tests detected 37, and pass without a mutation.

@@ -13,6 +13,8 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | Most replicas start on old images, and a lost commit reaches its other voter only after that has answered them. | [`history6-1`](bugs/old-images-were-read-beside-a-shard-that-they-had-not-heard.md) | `LateAnswerTest.oldImagesServeNoHalfTransactionWhoseCommitReachesTheOtherVoterLater` |
 | All nodes start on images from before the metadata shard moved to added nodes, which return later. | [`last9-1`](bugs/images-of-all-founders-served-beside-a-later-member.md) | `LostMemberTest.imagesOfStoreNodesStopWhenTheLaterCoordinatorsReturn` |
 | Images pass the metadata version of a later member, and add it before its return, restart without it, or are salvaged. | [`repairs10-1`](bugs/adding-a-lost-member-deleted-its-replicas.md) | `LostMemberTest.imagesThatAddTheMemberBeforeItsReturnStop`, `LostMemberTest.imagesThatPassedTheVersionOfTheMemberCanBeSalvaged` |
+| A node returns to its current directory beside former directories that resumed during an outage. | [`repairs10-3`](bugs/current-directory-followed-the-former-ones.md) | `IsolatedCopyTest.currentDirectoryThatReturnsBesideAFormerOneServesNoStaleRead` |
+| Images of drained nodes pass the metadata version, and reach a current node that they know. | [`repairs10-4`](bugs/images-with-a-higher-version-stopped-the-current-nodes.md) | `LostMemberTest.imagesThatKnowOneCurrentNodeDoNotStopIt` |
 | The metadata shard starts on images that lack only a schema change. | [No comparison of catalogs](bugs/images-lost-a-schema-change-unnoticed.md) | `LostMemberTest.imagesThatLackOnlyASchemaChangeStop` |
 | MongoDB returns to a state from before an attachment, a foreign write, a detachment or a split, or a former primary whose timeline the role cannot read starts again. | [Timelines](bugs/former-primary-without-wal-functions-was-used.md), [`transfer6-12`](bugs/state-before-an-attachment-stopped-every-collection.md) | `DeferredWritesTest.stateFromBeforeAnAttachmentStopsNoOtherCollection`, `ListedStandbyTest.formerPrimaryIsRefusedWithoutAReadableTimeline`. None for the other states, where the stop is the safe result |
 | MongoDB returns to a state from before a creation that stayed pending while MongoDB was reachable. | [`clients10-5`](bugs/pending-creation-prevented-a-replay.md) | `DeferredWritesTest.creationThatStaysPendingPreventsNoReplay` |

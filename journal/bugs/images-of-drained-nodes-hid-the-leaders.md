@@ -6,7 +6,7 @@ Found by a developer's test of [`last9-1`](images-of-all-founders-served-beside-
 
 **Cause.** A node routes to the highest announced term. The images had elected leaders in higher terms, and announced them once. Only the leaderships of removed nodes were ignored.
 
-**Fix.** A node also ignores the leadership of a node that the shard has left, unless that one has newer metadata, or the cluster is salvaged. Such a node is about to delete its replica anyway.
+**Fix.** A node also ignores the leadership of a node that the shard has left, unless that one has newer metadata [and is not drained](images-with-a-higher-version-stopped-the-current-nodes.md), or the cluster is salvaged. Such a node is about to delete its replica anyway.
 
 **Test.** `LostMemberTest.imagesOfDrainedFoundersStopNoCurrentNode`.
 

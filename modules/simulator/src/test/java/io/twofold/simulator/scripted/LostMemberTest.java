@@ -145,9 +145,28 @@ final class LostMemberTest extends RecoverableCluster {
     world.runFor(2_000);
 
     assertThat(getNodeWarnings(getHost(3), getHost(3))).doesNotContain("has lost a commit");
-    assertThat(callGateway(getHost(3), createOneShot(createId(), 2_000, first.read())).results())
-        .map(Tally::parseCount)
-        .containsExactly(1L);
+    assertThat(tryReadFirstCountThrough(getHost(3))).containsExactly(1L);
+  }
+
+  @Test
+  void currentNodesServeOnceTheImagesThatKnowOneOfThemAreStopped() {
+    connectDrainedImagesThatKnowOneCurrentNode();
+
+    FOUNDER_IDS.forEach(nodeId -> getHost(nodeId).machine().crash(CrashMode.POWER_LOSS));
+    world.runFor(10_000);
+
+    assertThat(tryReadFirstCountThrough(getHost(3))).containsExactly(1L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "repairs10-4: a node accepts the notice of a loss from a former holder",
+      withExceptions = MultipleFailuresError.class)
+  void imagesThatKnowOneCurrentNodeDoNotStopIt() {
+    connectDrainedImagesThatKnowOneCurrentNode();
+
+    List<Long> counts = tryReadFirstCountThrough(getHost(3));
+    assertAll(() -> assertThat(counts).containsExactly(1L));
   }
 
   @Test
@@ -213,6 +232,26 @@ final class LostMemberTest extends RecoverableCluster {
       getHost(3).machine().start();
     }
     world.runFor(2_000);
+  }
+
+  private void connectDrainedImagesThatKnowOneCurrentNode() {
+    startThreeNodes();
+    addNodes(1, ALL_ROLES);
+    List<Host.Image> images = takeImages(3);
+    addNodes(2, ALL_ROLES);
+    drainFounders();
+    commit(first.increment(), second.increment());
+    network.partition(FOUNDER_IDS, List.of(3, 4, 5));
+    rebootOnImages(images);
+    createCollections(30);
+    network.heal();
+    world.runFor(10_000);
+  }
+
+  private List<Long> tryReadFirstCountThrough(Host gateway) {
+    return callGateway(gateway, createOneShot(createId(), 2_000, first.read())).results().stream()
+        .map(Tally::parseCount)
+        .toList();
   }
 
   private void connectMemberThatImagesHaveAdded() {

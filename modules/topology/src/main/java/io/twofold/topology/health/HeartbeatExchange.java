@@ -116,12 +116,13 @@ public final class HeartbeatExchange {
 
   /**
    * Former holders on old images may lead in a higher term than the present ones, which would hide
-   * those for good. A salvaged shard is led wherever its newest log is.
+   * those for good. A drained node's higher version may be from such images too, so it counts only
+   * once adopted. A salvaged shard is led wherever its newest log is.
    */
   private boolean isFormerHolder(int senderNodeId, Heartbeat heartbeat, ShardId shard) {
     ClusterMetadata metadata = cache.getMetadata();
-    return heartbeat.metadataVersion() <= metadata.version()
-        && metadata.hasMovedFrom(shard, senderNodeId)
+    return metadata.hasMovedFrom(shard, senderNodeId)
+        && (heartbeat.metadataVersion() <= metadata.version() || metadata.isDrained(senderNodeId))
         && !isSalvaged.getAsBoolean();
   }
 }

@@ -160,6 +160,11 @@ public record ClusterMetadata(
         && !other.members.stream().map(Member::id).allMatch(this::hasMember);
   }
 
+  public boolean isDrained(int nodeId) {
+    return members.stream()
+        .anyMatch(member -> member.id() == nodeId && member.state() == NodeState.DRAINED);
+  }
+
   public List<Integer> listCurrentMemberIds() {
     return members.stream()
         .filter(member -> member.state() != NodeState.REMOVED)

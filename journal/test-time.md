@@ -20,3 +20,8 @@ Compiling in parallel and then testing serially, in two Maven runs, was worse: t
 
 The `postgres` module's tests spend about 2 s each, spread over connecting and the planning of catalog queries, so no single change shortens them much. They run in simulated time, so the module
 has one JVM for each five cores instead of ten. With four JVMs on four cores of a busy machine it passed in 335 s (one run). The gain on 32 cores was not measured; `ForeignChangesTest`, at about 180 s on that machine, bounds it.
+
+## The allocation guard on two cores
+
+`CheckinAllocationTest` failed on two cores of a busy machine, at 0.6.0 too: some 2,000 to 5,000 of its 400,000 check-ins passed their timeout. A slower warm-up did not help.
+With 800 or 200 in flight none failed, but the nodes allocated 14.5 and 17 KB for each, against a limit of 12 KiB that assumes large batches. So it keeps its load and limit, and is skipped below eight cores. On eight it took 21 s.

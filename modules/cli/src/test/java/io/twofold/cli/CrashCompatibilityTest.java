@@ -1,5 +1,6 @@
 package io.twofold.cli;
 
+import io.twofold.model.UpgradeStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -248,8 +249,12 @@ class CrashCompatibilityTest {
       Operation read = new Operation.RowGet("totals", Map.of("id", Value.of(0)), false);
       assertThat(cluster.submit(new Request.OneShot(null, List.of(read))).status())
           .isEqualTo(Status.RETRY);
-      List<ClusterStatus.NodeStatus> nodes = cluster.waitUntil(_ -> true).nodes();
+      ClusterStatus latest = cluster.waitUntil(_ -> true);
+      List<ClusterStatus.NodeStatus> nodes = latest.nodes();
 
+      assertThat(UpgradeStatus.findUpgrade(latest).orElseThrow().describeNextStep(latest.clusterVersion()))
+          .contains("no node can be rolled back")
+          .doesNotContain("start the new release");
       assertThat(nodes.subList(0, 2)).noneMatch(ClusterStatus.NodeStatus::reachable);
       assertThat(nodes.stream().flatMap(node -> node.warnings().stream()))
           .filteredOn(warning -> warning.contains(expectedWarning))

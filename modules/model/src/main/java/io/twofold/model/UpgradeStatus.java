@@ -15,6 +15,9 @@ public record UpgradeStatus(int targetVersion, boolean isFinalizing, List<String
   /** The cluster-wide value that the first step of a finalization records. */
   public static final String REQUIRED_VERSION_KEY = "required_cluster_version";
 
+  /** An earlier cluster version rises to this one by itself, and allows no rollback. */
+  private static final int FIRST_ROLLING_VERSION = 5;
+
   /** Returns the value of {@link #REQUIRED_VERSION_KEY}, or 0 before the first finalization. */
   public static int parseRequiredVersion(Map<String, String> settings) {
     return Integer.parseInt(settings.getOrDefault(REQUIRED_VERSION_KEY, "0"));
@@ -42,8 +45,12 @@ public record UpgradeStatus(int targetVersion, boolean isFinalizing, List<String
     return Optional.of(new UpgradeStatus(targetVersion, isFinalizing, pendingNodes));
   }
 
-  /** Describes the state and the operator's next step. */
-  public String describeNextStep() {
+  /** Describes the state and the operator's next step, for the current {@code clusterVersion}. */
+  public String describeNextStep(int clusterVersion) {
+    if (clusterVersion < FIRST_ROLLING_VERSION) {
+      return "no node can be rolled back; wait for cluster version %d, then run `twofold cluster finalize`"
+          .formatted(FIRST_ROLLING_VERSION);
+    }
     String names = String.join(", ", pendingNodes);
     if (isFinalizing) {
       return "finalizing cluster version "

@@ -24,7 +24,7 @@ public final class StatusJson {
           json.writeNumberField("cluster_version", status.clusterVersion());
           UpgradeStatus upgrade = UpgradeStatus.findUpgrade(status).orElse(null);
           if (upgrade != null) {
-            json.writeStringField("upgrade", upgrade.describeNextStep());
+            json.writeStringField("upgrade", upgrade.describeNextStep(status.clusterVersion()));
           }
           writeRecoveryFields(json, status.recovery());
           writeSplitFields(json, status.splits());

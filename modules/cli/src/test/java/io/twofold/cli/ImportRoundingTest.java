@@ -1,5 +1,8 @@
 package io.twofold.cli;
 
+import org.opentest4j.MultipleFailuresError;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.databases.PostgresServer;
@@ -80,6 +83,7 @@ class ImportRoundingTest {
           """
           numeric | numeric(24,2)  | 1.5         | 1.50
           text    | int4range      | [1,5]       | [1,6)
+          text    | xml            | <?xml version="1.0"?><a/> | <?xml version="1.0"?><a/>
           """)
   void otherSpellingOfAValueIsImported(
       String sourceType, String targetType, String text, String expectedText)
@@ -90,6 +94,19 @@ class ImportRoundingTest {
     ImportFixtures.runImport(cluster, export).assertSuccess();
 
     assertThat(readValue()).isEqualTo(Value.of(expectedText));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "tools10-4: the target's type cannot parse the exported text to compare it",
+      withExceptions = MultipleFailuresError.class)
+  void offsetThatTheTypeWouldDropStopsTheImport() throws IOException, SQLException {
+    Path export = exportValue("timetz", "10:00:00+05");
+    attachTable("time", "");
+
+    CommandRun run = ImportFixtures.runImport(cluster, export);
+
+    assertAll(() -> run.assertFailure("column amount would round"));
   }
 
   @Test

@@ -7,10 +7,11 @@ import java.util.Set;
 /**
  * The types whose cast to text differs from what PostgreSQL prints. Release 0.6.0 read the cast,
  * and the indexes of the tables that it attached hold that text. So an attachment marks a column
- * that is read as printed, by the qualified name of its type.
+ * that is read as printed, by the qualified name of its type. {@code xml} stays unmarked: its cast
+ * is exact, while its output drops a declaration and a leading newline, which a flush would store.
  */
 final class PrintedTypes {
-  private static final Set<String> NAMES = Set.of("inet", "xml");
+  private static final Set<String> NAMES = Set.of("inet");
   private static final String QUALIFIER = "pg_catalog.";
 
   private PrintedTypes() {}

@@ -1,5 +1,8 @@
 package io.twofold.postgres;
 
+import org.opentest4j.MultipleFailuresError;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -379,6 +382,37 @@ class OrdinaryTypesTest extends TestServer {
       assertThat(layout.decodeValues(rows.entries().getFirst().value()))
           .containsExactly(Value.of("192.0.2.1/32"));
     }
+  }
+
+  @Test
+  void updateOfAnotherColumnKeepsAnXmlValue() {
+    String text = "<?xml version=\"1.0\"?>\n\n<a/>";
+
+    updateRowWithXml("xml", "'%s'".formatted(text));
+
+    assertThat(runSql(url, "SELECT body::text FROM t")).containsExactly(text);
+    assertThat(readRow()).containsEntry("body", Value.of(text));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "tools10-3: the text of an array omits the declarations of its elements",
+      withExceptions = MultipleFailuresError.class)
+  void updateOfAnotherColumnKeepsTheDeclarationsInAnXmlArray() {
+    String text = "<?xml version=\"1.0\"?><a/>";
+
+    updateRowWithXml("xml[]", "ARRAY['%s'::xml]".formatted(text));
+
+    List<String> storedTexts = runSql(url, "SELECT body[1]::text FROM t");
+    assertAll(() -> assertThat(storedTexts).containsExactly(text));
+  }
+
+  private void updateRowWithXml(String type, String expression) {
+    attachTables(
+        "CREATE TABLE t (id int PRIMARY KEY, action text, body %s); INSERT INTO t VALUES (1, '', %s)"
+            .formatted(type, expression));
+    cluster.commit(createAction("viewed"));
+    assertFlushKeepsRows();
   }
 
   private static Operation createAction(String action) {

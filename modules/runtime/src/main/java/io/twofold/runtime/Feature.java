@@ -40,7 +40,7 @@ public enum Feature {
 
   /** A row shard's leader draws from PostgreSQL's sequences, and logs their last values. */
   LOGGED_SEQUENCES(7),
-  /** An attached {@code inet} or {@code xml} column is read as PostgreSQL prints it. */
+  /** An attached {@code inet} column is read as PostgreSQL prints it. */
   PRINTED_TYPES(7),
   /** The answer to a probe names the end of a log that its sender has lost. */
   DISCARDED_LOG_POSITIONS(7),

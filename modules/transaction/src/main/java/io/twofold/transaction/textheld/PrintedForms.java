@@ -40,7 +40,7 @@ final class PrintedForms {
   static @Nullable Predicate<String> findForm(String type) {
     return switch (type) {
       // PostgreSQL has no equality for json and xml, so theirs is that of the text.
-      case "text", "character varying", "name", "json", "xml", "pg_catalog.xml" -> _ -> true;
+      case "text", "character varying", "name", "json", "xml" -> _ -> true;
       case "smallint", "integer", "bigint" -> INTEGER;
       case "oid" -> INTEGER.and(text -> !text.startsWith("-"));
       case "boolean" -> List.of("t", "f")::contains;

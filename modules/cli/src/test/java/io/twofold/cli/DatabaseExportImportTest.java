@@ -1,5 +1,8 @@
 package io.twofold.cli;
 
+import org.opentest4j.MultipleFailuresError;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static io.twofold.client.Operations.columns;
 import static io.twofold.client.Operations.getDocument;
 import static io.twofold.client.Operations.scanRows;
@@ -237,6 +240,33 @@ class DatabaseExportImportTest {
         .assertFailure("line 2", "column " + column + " cannot be null");
 
     assertThat(scanTable()).isEmpty();
+  }
+
+  /** {@code COPY (FORMAT csv, NULL 'NA')} writes the empty string without quotes. */
+  @Test
+  void emptyStringOfCopyIsKeptBesideANullMark() throws IOException {
+    assertThat(importEmptyCurrencyBesideANullMark()).isEqualTo(Value.of(""));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "operator10-4: beside a mark, COPY writes the empty string as an empty field",
+      withExceptions = MultipleFailuresError.class)
+  void emptyFieldBesideANullMarkIsTheDefaultOfAString() throws IOException {
+    Value currency = importEmptyCurrencyBesideANullMark();
+
+    assertAll(() -> assertThat(currency).isEqualTo(Value.of("EUR")));
+  }
+
+  private Value importEmptyCurrencyBesideANullMark() throws IOException {
+    name += "_charges";
+    List<Column> columns =
+        List.of(
+            Column.of("id", ColumnType.INT64),
+            Column.of("currency", ColumnType.STRING).withDefault(Value.of("EUR")));
+    cluster.client.createTable(new TableSchema(name, List.of("id"), List.of(), columns));
+    runImport("--table", writeLines("a.csv", "id,currency/1,"), "--null=NA").assertSuccess();
+    return scanTable().getFirst().get("currency");
   }
 
   @Test

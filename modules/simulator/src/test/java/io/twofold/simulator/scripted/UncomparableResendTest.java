@@ -140,9 +140,7 @@ final class UncomparableResendTest extends ScriptedCluster {
     installRelease(Feature.FORMER_DEFINITIONS.getVersion() - 1);
     createTallies();
     commitUnderAnEarlierName();
-    installRelease(Feature.FORMER_DEFINITIONS.getVersion());
-    waitFor(getGateway().node().cluster().changeCluster(new ClusterChange.Finalize()));
-    world.runFor(2_000);
+    upgradeAndFinalize();
 
     cluster.changeSchema(
         isTableRecreated ? store.getDrop() : new SchemaChange.DropColumn(StoreKind.TABLE, "count"));
@@ -150,6 +148,25 @@ final class UncomparableResendTest extends ScriptedCluster {
     cluster.changeSchema(isTableRecreated ? store.getCreation() : COUNT_ADDITION);
 
     assertReportsCommit(waitFor(submit(ID, first.increment())));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "tools9-1: no catalog shows that no rename preceded the finalization",
+      withExceptions = MultipleFailuresError.class)
+  void requestFromBeforeTheFinalizationIsADuplicateAfterItsTableWasRecreated() {
+    bootCluster(StoreKind.ROWS);
+    installRelease(Feature.FORMER_DEFINITIONS.getVersion() - 1);
+    createTallies();
+    assertThat(waitFor(submit(ID, first.increment())).isCommitted()).isTrue();
+    upgradeAndFinalize();
+    cluster.changeSchema(store.getDrop());
+    cluster.changeSchema(store.getCreation());
+
+    Reply resend = waitFor(submit(ID, first.increment()));
+
+    assertThat(resend.isCommitted() || resend.outcome() == Status.COMMITTED).isTrue();
+    assertAll(() -> assertDuplicate(resend));
   }
 
   @Test
@@ -267,6 +284,12 @@ final class UncomparableResendTest extends ScriptedCluster {
             StoreKind.TABLE, Map.of("key", Value.of(first.key())), Map.of("total", Value.of(1)));
     assertThat(waitFor(submit(ID, add)).isCommitted()).isTrue();
     cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "total", "count"));
+  }
+
+  private void upgradeAndFinalize() {
+    installRelease(Feature.FORMER_DEFINITIONS.getVersion());
+    waitFor(getGateway().node().cluster().changeCluster(new ClusterChange.Finalize()));
+    world.runFor(2_000);
   }
 
   private void installRelease(int maxClusterVersion) {

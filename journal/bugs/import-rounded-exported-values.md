@@ -10,6 +10,10 @@
 
 **Rejected.** Refusing every changed text: a restored table holds ranges and other values as its clients spelled them, and could not return to PostgreSQL.
 
+**What failed.** The check refused an `xml` with a declaration, [which reads had dropped](flush-changed-an-xml-value.md).
+
 **Tests.** `ImportRoundingTest`, `OtherValueTest`.
 
-**Cost.** Such an import needs a wider column. The row shard's check needs cluster version 7. It misses a rounding if Twofold cannot parse the exported text, as for an extension's type or `10:00:00.60`. A `jsonb` still drops a repeated member of a `json`, whose type the command names.
+**Cost.** Such an import needs a wider column. The row shard's check needs cluster version 7. A `jsonb` still drops a repeated member of a `json`, whose type the command names.
+
+**Open** (`tools10-4`, found by a tester of the fix). The check misses a loss if Twofold cannot parse the exported text as the target's type: a `timetz` for a `time`, a range, an array of a domain, an extension's type, or `10:00:00.60`. The row shard does not know the source's type, and so cannot tell that from another spelling. `ImportRoundingTest.offsetThatTheTypeWouldDropStopsTheImport` is expected to fail.

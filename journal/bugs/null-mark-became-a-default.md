@@ -10,7 +10,7 @@
 
 **What failed.** The first fix left the test for an empty row inverted: a line of marks was skipped, and a blank line became a row with the key `""`. The second skipped a row of only `""` too, since with a mark the parser reports that like an empty field. `QuoteTrackingReader` now tells them apart. The exception for a computed column also covered the literal default of a type that is held as text, so such a column now refuses the mark.
 
-**No bug.** Beside a mark, an empty field of a string column is the empty string, and not the default (`operator10-4`). `COPY` with a null mark writes the empty string like that, so any other reading would change its values. Release 0.6.0 reads it the same way, and the manual had omitted it.
+**Open.** Beside a mark, [no field gives a string's default](empty-field-beside-a-null-mark-is-no-default.md).
 
 **Tests.** `DatabaseExportImportTest.nullMarkInANotNullColumnIsRefused`, `emptyRowIsSkippedBesideANullMark` and `rowOfQuotedEmptyStringsIsKeptBesideANullMark`; `AttachedImportTest.nullMarkIsNotTheDefaultOfATextHeldColumn`.
 

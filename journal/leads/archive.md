@@ -20,7 +20,10 @@
 | Retention frees nothing in a versioned bucket. | No bug: keeping deleted objects is what versioning is for. The manual names the lifecycle rule. |
 | The status says `gap` after an outage, a split and a restart, without a gap in the logs. | [Fixed](../bugs/split-showed-as-a-gap-of-the-archive.md) |
 | A surplus null mark in a CSV row is dropped. | [Fixed](../bugs/surplus-null-mark-was-dropped.md) |
-| An enum from a backup of 0.6.0 is ordered by its text. | Open (`transfer6-18`), and seen once: that release recorded no labels |
-| A backup fails if a schema changes while its snapshot opens. | No bug, by reading: it fails with that reason before it copies anything, and can be repeated |
-| A restored `timestamp(0)` keeps its default unrounded, and the lost rounding is not named. | Not examined |
+| An enum from a backup or export of 0.6.0 is ordered by its text. | Open (`transfer6-18`), and seen once: that release recorded no labels |
+| A backup fails if a schema changes while its snapshot opens. | No bug, by reading: that error is a RETRY, so the client asks for another snapshot until its timeout. Only then does the command fail, before it has copied anything |
+| A restored `timestamp(0)` keeps its default unrounded, and the lost rounding is not named. | See [the leads on PostgreSQL](postgresql.md): the loss is now named |
 | An exported row that fits an index only with its sort keys fails if the target has that index. | Not examined |
+| A null mark is left to a computed default in CSV, but refused in `postgres-text`. | No bug: that format refuses it as `COPY` does, and neither stores a null |
+| An import rounds a value for a copy of a narrower `numeric`. | [Fixed](../bugs/import-rounded-exported-values.md) |
+| An import gives the source's type to a string column that the operator created. | [Remains](../bugs/import-gave-an-attached-text-column-a-type.md), except in an attached table: such a table then compares as one that the import had created. Not run with a unique index. |

@@ -15,3 +15,5 @@
 | The heap grows with the square of the splits, and nothing limits the open files. | [Fixed](../bugs/splits-exhausted-a-node.md) |
 | A request for 4,096 shards stalls a loop for 3.5 s. | [Fixed](../bugs/splits-exhausted-a-node.md). Its projection took 183 to 316 ms in three calls on shared cores. Elections were not counted. |
 | The finalization checks only one node's token file. | [Fixed](../bugs/finalization-checked-one-token-file.md) |
+| `status` offers a rollback while an upgrade from 0.1.0 waits. | [Fixed](../bugs/status-offered-a-rollback-to-an-early-release.md) |
+| After a kill, an attempt to split is abandoned with "mirror id is N, expected more than N". | No bug, by reading: a restarted replica may not create its attempt's mirror twice, and the next attempt has a higher id. It counts toward the ten failures, but each needs another restart during an attempt, and a finished split resets the count. |

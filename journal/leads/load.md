@@ -14,3 +14,6 @@
 | A snapshot's queue in arrival order completes no read under overload. | [Fixed](../bugs/timed-out-work-stayed-queued.md) |
 | Each abandoned `add-index` polls for ten minutes. | [Fixed](../bugs/timed-out-work-stayed-queued.md) |
 | Concurrent additions of different indexes make each other stale. | [Fixed](../bugs/concurrent-schema-changes-failed.md) |
+| Snapshots fail to open near saturation, when a replica misses `backup_hold_timeout`. | Not examined: faults and busy cores were not ruled out |
+| A pause of one node for 3 s under overload is followed by 7 s of low throughput. | Seen once, without a control; see [failures and overload](../../README.md#failures-and-overload) |
+| A transaction with two failing operations reports the later one. | No bug: shards run their operations in parallel. The reference of the errors now says so. |

@@ -1,6 +1,5 @@
 package io.twofold.cli;
 
-import io.twofold.model.UpgradeStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +19,7 @@ import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Status;
+import io.twofold.model.UpgradeStatus;
 import io.twofold.model.Value;
 import io.twofold.replication.external.NodeLease;
 import io.twofold.runtime.Feature;
@@ -252,7 +252,10 @@ class CrashCompatibilityTest {
       ClusterStatus latest = cluster.waitUntil(_ -> true);
       List<ClusterStatus.NodeStatus> nodes = latest.nodes();
 
-      assertThat(UpgradeStatus.findUpgrade(latest).orElseThrow().describeNextStep(latest.clusterVersion()))
+      assertThat(
+              UpgradeStatus.findUpgrade(latest)
+                  .orElseThrow()
+                  .describeNextStep(latest.clusterVersion()))
           .contains("no node can be rolled back")
           .doesNotContain("start the new release");
       assertThat(nodes.subList(0, 2)).noneMatch(ClusterStatus.NodeStatus::reachable);

@@ -1,13 +1,11 @@
 package io.twofold.cli;
 
-import org.opentest4j.MultipleFailuresError;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import static org.junit.jupiter.api.Assertions.assertAll;
 import static io.twofold.client.Operations.columns;
 import static io.twofold.client.Operations.getDocument;
 import static io.twofold.client.Operations.scanRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
@@ -40,6 +38,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Imports the unedited files that PostgreSQL 15's COPY and mongoexport 100.13 wrote. */
 @Timeout(120)

@@ -157,7 +157,8 @@ public final class StatusCommand implements Callable<Integer> {
     List<String> lines = new ArrayList<>(List.of(text.format(), ""));
     lines.add("cluster version: " + status.clusterVersion());
     UpgradeStatus.findUpgrade(status)
-        .ifPresent(upgrade -> lines.add("upgrade: " + upgrade.describeNextStep(status.clusterVersion())));
+        .ifPresent(
+            upgrade -> lines.add("upgrade: " + upgrade.describeNextStep(status.clusterVersion())));
     lines.addAll(RecoverCommand.describeRecovery(status.recovery()));
     status.settings().forEach((key, value) -> lines.add(key + ": " + value));
     if (!status.splits().pending().isEmpty()) {

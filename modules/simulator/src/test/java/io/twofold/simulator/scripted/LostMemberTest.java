@@ -90,6 +90,27 @@ final class LostMemberTest extends RecoverableCluster {
     assertThat(getNodeWarnings(getHost(0), getHost(0))).contains("has lost a commit");
   }
 
+  @Test
+  void imagesThatHaveAddedAnotherNodeStopForAMemberWithAHigherVersion() {
+    startThreeNodes();
+    List<Host.Image> images = takeImages(3);
+    addNodes(1, ALL_ROLES);
+    createCollections(30);
+    commit(first.increment(), second.increment());
+    world.runFor(1_000);
+    getHost(3).machine().crash(CrashMode.POWER_LOSS);
+    rebootOnImages(images);
+    ClusterChange.NewNode replacement = cluster.startJoiningHost(ALL_ROLES).config().toNewNode();
+    waitFor(getService().changeCluster(new ClusterChange.AddNodes(List.of(replacement))));
+    world.runFor(5_000);
+
+    connectMember(false);
+
+    assertThat(getNodeWarnings(getHost(0), getHost(0))).contains("metadata-0 has lost a commit");
+    assertThat(tryReadCounts(first)).isEmpty();
+    assertThat(countDeletedReplicas()).isZero();
+  }
+
   /** The cluster may be the original, and the member that of a copy. */
   @Test
   void stopForAnOlderCopyNamesTheMemberAndEndsWithARestartWithoutIt() {

@@ -1,5 +1,6 @@
 package io.twofold.topology.metadata;
 
+import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
@@ -95,18 +96,29 @@ public final class MetadataCache {
   }
 
   /**
-   * Returns the last copy that a peer has sent which was no newer than this node's, if it has a
-   * member that this node's still lacks. Called on the first loop.
+   * Returns the last copy from another history that a peer has sent, if it has a member that this node's still lacks. Called on the first loop.
    */
   public Optional<ClusterMetadata> findDivergentCopy() {
     return Optional.ofNullable(divergentCopy).filter(getMetadata()::lacksMemberOf);
   }
 
   private void onPeerCopy(ClusterMetadata peerCopy) {
-    if (peerCopy.version() <= getMetadata().version() && getMetadata().lacksMemberOf(peerCopy)) {
+    if (showsLostMember(peerCopy)) {
       divergentCopy = peerCopy;
     }
     adoptIfNewer(peerCopy);
+  }
+
+  /**
+   * A newer copy that lacks a member too is never adopted. It counts only on its own holders of the
+   * metadata shard, since it may be from images of drained nodes.
+   */
+  private boolean showsLostMember(ClusterMetadata peerCopy) {
+    ClusterMetadata own = getMetadata();
+    return own.lacksMemberOf(peerCopy)
+        && (peerCopy.version() <= own.version()
+            || (peerCopy.lacksMemberOf(own)
+                && !peerCopy.hasMovedFrom(ShardId.METADATA, loop.nodeId())));
   }
 
   public void adoptIfNewer(ClusterMetadata candidate) {

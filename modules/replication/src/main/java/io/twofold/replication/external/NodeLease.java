@@ -266,10 +266,7 @@ public final class NodeLease {
         }
       } else if (hasOwnOrPeerRecord(states, String::equals)) {
         if (isRecordContested) {
-          problem =
-              TwofoldException.unavailable(
-                  "node %d awaits the expiry of its lease from %s"
-                      .formatted(claimant.nodeId(), requireNonNull(predecessorState).holder()));
+          problem = describePredecessor();
         } else {
           writeRecords(foundingId, states, Math.max(heldGeneration, generation));
         }
@@ -500,6 +497,18 @@ public final class NodeLease {
     if (state != null && !state.holder().equals(claimant.holder())) {
       countForeignRenewal(state);
     }
+  }
+
+  private TwofoldException describePredecessor() {
+    String prefix =
+        "node %d awaits the expiry of its lease from %s"
+            .formatted(claimant.nodeId(), requireNonNull(predecessorState).holder());
+    return TwofoldException.unavailable(
+        isSuperseded
+            ? ("%s, and runs in a data directory that it has left. If it has moved back with all of"
+                    + " its data, and no current majority runs, create the file %s in it")
+                .formatted(prefix, ACCEPT_MOVE_FILE_NAME)
+            : prefix);
   }
 
   private TwofoldException describeForeignHolders(Map<Integer, State> states, long generation) {

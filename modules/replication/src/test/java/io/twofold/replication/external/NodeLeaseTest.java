@@ -257,6 +257,23 @@ class NodeLeaseTest {
     assertThat(store.states.get(7).holder()).isEqualTo(formatHolder("copy"));
   }
 
+  @Test
+  void refusalOfAFormerDirectoryNamesTheFileThatAdmitsIt() {
+    original.requireHeld(FOUNDING_ID);
+    createLease(8, "peer", "original").requireHeld(FOUNDING_ID);
+    NodeLease moved = createLease(7, "copy", "peer");
+    moved.pollStore(FOUNDING_ID);
+    nowNanos += NodeLease.TIMEOUT.toNanos();
+    moved.requireHeld(FOUNDING_ID);
+    NodeLease former = createLease(7, "original", "peer");
+    former.pollStore(FOUNDING_ID);
+    nowNanos += NodeLease.TIMEOUT.toNanos();
+
+    assertThatThrownBy(() -> former.requireHeld(FOUNDING_ID))
+        .hasMessageContaining("create the file accept-move");
+    assertThat(former.tryAcceptMove(FOUNDING_ID)).isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void formerDirectoryJoinsALaterGenerationOnlyIfAnOperatorStartedIt(boolean isMoveAccepted) {

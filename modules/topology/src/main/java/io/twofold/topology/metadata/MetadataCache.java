@@ -96,7 +96,8 @@ public final class MetadataCache {
   }
 
   /**
-   * Returns the last copy from another history that a peer has sent, if it has a member that this node's still lacks. Called on the first loop.
+   * Returns the last copy from another history that a peer has sent, if it has a member that this
+   * node's still lacks. Called on the first loop.
    */
   public Optional<ClusterMetadata> findDivergentCopy() {
     return Optional.ofNullable(divergentCopy).filter(getMetadata()::lacksMemberOf);

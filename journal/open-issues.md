@@ -14,13 +14,14 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | All nodes start on images from before the metadata shard moved to added nodes, which return later. | [`last9-1`](bugs/images-of-all-founders-served-beside-a-later-member.md) | `LostMemberTest.imagesOfStoreNodesStopWhenTheLaterCoordinatorsReturn` |
 | Images pass the metadata version of a later member, and add it before its return, restart without it, or are salvaged. | [`repairs10-1`](bugs/adding-a-lost-member-deleted-its-replicas.md) | `LostMemberTest.imagesThatAddTheMemberBeforeItsReturnStop`, `LostMemberTest.imagesThatPassedTheVersionOfTheMemberCanBeSalvaged` |
 | A node returns to its current directory beside former directories that resumed during an outage. | [`repairs10-3`](bugs/current-directory-followed-the-former-ones.md) | `IsolatedCopyTest.currentDirectoryThatReturnsBesideAFormerOneServesNoStaleRead` |
-| Images of drained nodes pass the metadata version, and reach a current node that they know. | [`repairs10-4`](bugs/images-with-a-higher-version-stopped-the-current-nodes.md) | `LostMemberTest.imagesThatKnowOneCurrentNodeDoNotStopIt` |
 | The metadata shard starts on images that lack only a schema change. | [No comparison of catalogs](bugs/images-lost-a-schema-change-unnoticed.md) | `LostMemberTest.imagesThatLackOnlyASchemaChangeStop` |
 | MongoDB returns to a state from before an attachment, a foreign write, a detachment or a split, or a former primary whose timeline the role cannot read starts again. | [Timelines](bugs/former-primary-without-wal-functions-was-used.md), [`transfer6-12`](bugs/state-before-an-attachment-stopped-every-collection.md) | `DeferredWritesTest.stateFromBeforeAnAttachmentStopsNoOtherCollection`, `ListedStandbyTest.formerPrimaryIsRefusedWithoutAReadableTimeline`. None for the other states, where the stop is the safe result |
 | MongoDB returns to a state from before a creation that stayed pending while MongoDB was reachable. | [`clients10-5`](bugs/pending-creation-prevented-a-replay.md) | `DeferredWritesTest.creationThatStaysPendingPreventsNoReplay` |
 | A Java client or command of 0.3.0 or earlier is used. | [Row 1.12](documented-limits.md#1-lost-data-and-wrong-answers) | None: the faults are inside those released clients |
 | A CSV file has a null mark, and an empty field in a string column. | [`operator10-4`](bugs/empty-field-beside-a-null-mark-is-no-default.md) | `DatabaseExportImportTest.emptyFieldBesideANullMarkIsTheDefaultOfAString` |
 | An export goes into another type that is held as text and cannot express its value. | [`tools10-4`](bugs/import-rounded-exported-values.md) | `ImportRoundingTest.offsetThatTheTypeWouldDropStopsTheImport` |
+| An export's type that is held as text goes into a `string` column that was created through Twofold. | [`operator10-2`](bugs/import-gave-an-attached-text-column-a-type.md) | None: an import that follows an aborted one finds the same table, and must give it the type |
+| A constant default changes in PostgreSQL, and a write follows at once or goes to a copy. | [`clients10-3`](bugs/changed-constant-default-is-ignored.md) | None that is expected to fail. `AttachedImportTest.changedDefaultIsNamedAndIsNoValueForTheNullMark` asserts only the notice |
 | A row is written whose `xml[]` has a declaration. | [`tools10-3`](bugs/flush-changed-an-xml-value.md) | `OrdinaryTypesTest.updateOfAnotherColumnKeepsTheDeclarationsInAnXmlArray` |
 | An expression replaces a MongoDB `long` past 32 bits with a result that fits 32 bits. | [Types of results](bugs/result-of-large-longs-became-an-int.md) | `MongoAttachmentTest.largeLongThatAnExpressionMakesSmallStaysALong` |
 | A cluster before version 7, or its copy, has a user's type that is no enum. | [Earlier attachments](bugs/earlier-attachment-compared-a-range-as-text.md) | `TextHeldEqualityTest.copiedRangeOfAnEarlierAttachmentIsNotComparedAsText` |
@@ -39,6 +40,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | An add creates a row from a default whose text cannot be parsed again. | [Text of a default](bugs/add-parsed-the-text-of-a-default.md) | `UserCodeTest.addCreatesARowFromADefaultWhoseTextIsAmbiguous` |
 | A replay meets a rejected row of a table that is being detached, one that a split has moved, or too many for its memory, or a rule that stops a table's writes. | [`tables7-3`](bugs/replay-stopped-on-a-rejected-row.md) | `RejectedFlushTest.rowThatAPromotedStandbyRejectsDuringADetachmentHoldsBackOnlyItsTable`. It shows only the detachment |
 | Thousands of index lookups a second run on a hundred shards. | [Indexes](indexes.md#the-fan-out) | None: the simulator does not model CPU time, and on real processes the result depends on the machine |
+| Images of drained nodes pass the metadata version, and reach a current node that they know. | [`repairs10-4`](bugs/images-with-a-higher-version-stopped-the-current-nodes.md) | `LostMemberTest.imagesThatKnowOneCurrentNodeDoNotStopIt` |
 | All nodes restart under load, or nodes are short of CPU, while thousands of callers retry. | Entries 5, 17, 22 | None: the simulator does not model CPU time, and on real processes the result depends on the machine. `OverloadGoodputTest` models slow participants, and passes |
 | A cluster of many machines is overloaded or grown near its capacity, or loses a coordinator or a disk on slow machines. | Entries 16, 21, 25, 26 | None: it was seen only on many machines near their capacity |
 | A site or a coordinator node fails under a high load. | [Failover](failover.md#where-the-time-went-in-050), [three sites](three-sites.md) | None: the delay is the JIT compilers' CPU time at 40,000 transactions a second or more |
@@ -57,7 +59,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A unique index or foreign key is added while the nodes are short of CPU. | [Independent check](independent-check.md#the-built-in-stores) | None: the check [no longer starts again](bugs/constraint-check-started-again.md), and the simulator does not model CPU time |
 | Before `cluster finalize`, a column is renamed between the addition of a unique index on it and a resend of that request. | [`repairs8-4`](bugs/renamed-index-was-reported-as-undone.md) | `InterruptedConstraintCheckTest.resentAdditionRecognizesItsIndexAfterARenameBeforeTheFinalization` |
 | An exported row fits an index only with its sort keys, so the index follows the publication. | [`stores9-3`](bugs/import-omitted-an-index-that-needs-its-sort-keys.md) | `AttachedImportTest.indexWhoseRowFitsOnlyWithItsSortKeyPrecedesThePublication` |
-| A request from before the finalization is resent after its table, column or index was created again. | [`tools9-1`](bugs/reused-name-matched-an-imported-outcome.md) | `UncomparableResendTest.requestFromBeforeTheFinalizationIsADuplicateAfterItsTableWasRecreated` |
+| A request from before the finalization is resent after its table, collection, column or index was created again. | [`tools9-1`](bugs/reused-name-matched-an-imported-outcome.md) | `UncomparableResendTest.requestFromBeforeTheFinalizationIsADuplicateAfterItsTableWasRecreated` |
 | A request is resent after its column was renamed and that name reused. | [`repairs8-2`](bugs/reused-column-name-matched-another-request.md) | `UncomparableResendTest.requestWhoseColumnNameWasReusedIsADuplicate` |
 | A request is resent after a restore, and a `real` column had rounded its value. | [`transfer6-7`](bugs/resend-after-a-drop-or-rename-conflicted.md) | `ComputedDefaultTest.resentValueThatWasRoundedIsADuplicateAfterARestore` |
 | A request that 0.6.0 decided is resent, with both signs among its fifth and later zeros, or with a parameter of over 100 characters. | [`values7-3`](bugs/new-refusals-made-resends-conflict.md) | `ComparedRequestTest.sixZerosMatchAnEarlierRequestWhoseLastZeroWasNegative`. It shows only the zeros |

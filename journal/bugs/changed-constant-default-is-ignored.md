@@ -1,6 +1,6 @@
 # A changed constant default was ignored
 
-**Name:** `clients10-3`. **Found by** a tester of the clients and connectors. Release 0.6.0 has it too.
+**Name:** `clients10-3`. **Found by** a tester of the clients and connectors. **Partly open.** Release 0.6.0 has it too.
 
 **Symptom.** After `ALTER COLUMN ... SET DEFAULT` on an attached table, inserts kept the former constant, or null. Neither `status` nor `table attach` reported it.
 
@@ -20,3 +20,5 @@
 **Tests.** `ChangedDefaultTest`, `OutsideDefinitionTest.attachmentAcceptsAChangedConstantDefault` and `AttachedImportTest.changedDefaultIsNamedAndIsNoValueForTheNullMark`.
 
 **Cost.** One query a second from the metadata shard's leader, and one inspection of each attached table on a new leader. Each write that omits a marked column takes a dry run, until the table is detached and attached again. A repeated `table create` or `table add-column` with the former default is refused as a different definition.
+
+**Open.** A write that precedes the next poll gets the former default, and so does each write to a restored or imported copy. One run on real processes showed the first, and the second after an import. A fix for the copy needs a second constant in the catalog, and was not tried.

@@ -1,6 +1,6 @@
 # A coordinator shard's current disks hid the aborts of its old images
 
-`repairs8-3`, found by a tester of this round's repairs. It is a case that the fix of `core8-2` missed.
+`repairs8-3`, found by a tester of the fixes for repairs. It is a case that the fix of `core8-2` missed.
 
 **Symptom.** A coordinator shard ran on old images, aborted a prepared half, and got its current disks back before the row nodes returned. It did not start, but another coordinator shard served the half for good.
 

@@ -9,3 +9,5 @@
 **Why it is open.** A file does not show who wrote it. Taking the default would silently change the values of `COPY`. A refusal would stop those files, which 0.6.0 imports correctly. A fix needs a second mark, like the option `DEFAULT` of `COPY`.
 
 **Tests.** In `DatabaseExportImportTest`: `emptyFieldBesideANullMarkIsTheDefaultOfAString` is expected to fail, and `emptyStringOfCopyIsKeptBesideANullMark` shows what a fix must keep.
+
+**An empty row.** `COPY` writes a row of only empty strings as bare separators. The import skips it like a spreadsheet's empty row, and prints "skipped 0", as runs on real processes showed. `emptyRowIsSkippedBesideANullMark` asserts that skip.

@@ -10,4 +10,4 @@
 
 **Test.** `TextHeldEqualityTest.restoredColumnsHaveTheDefaultsOfTheLatestAttachment`.
 
-**Cost.** One inspection for each table with such a default, at each `table attach` and on a new leader of the metadata shard. `SET DEFAULT` stops no table, so a backup has the new default only after one of those.
+**Cost.** One inspection for each table with such a default, at each `table attach` and on a new leader of the metadata shard. `SET DEFAULT` stops no table, so a backup has the new default only after one of those, or once [the later poll](changed-constant-default-is-ignored.md) has found it.

@@ -1,6 +1,6 @@
 # A long run of seeds exhausted the machine's memory
 
-**Found by** the lead, when the kernel ended `bin/simulate` at 95 GiB after some 2,000 seeds. Nodes are not affected: each has one pool for its lifetime.
+**Found by** a developer, when the kernel ended `bin/simulate` at 95 GiB after some 2,000 seeds. Nodes are not affected: each has one pool for its lifetime.
 
 **Cause.** A simulated node's native slabs are freed when its pool is collected. With a default heap of 31 GiB, the old generation was not collected for thousands of seeds.
 

@@ -26,4 +26,4 @@
 | An exported row that fits an index only with its sort keys fails if the target has that index. | Not examined |
 | A null mark is left to a computed default in CSV, but refused in `postgres-text`. | No bug: that format refuses it as `COPY` does, and neither stores a null |
 | An import rounds a value for a copy of a narrower `numeric`. | [Fixed](../bugs/import-rounded-exported-values.md) |
-| An import gives the source's type to a string column that the operator created. | [Remains](../bugs/import-gave-an-attached-text-column-a-type.md), except in an attached table: such a table then compares as one that the import had created. Not run with a unique index. |
+| An import gives the source's type to a string column that the operator created. | [Open](../bugs/import-gave-an-attached-text-column-a-type.md), except in an attached table: such a table then compares as one that the import had created. Not run with a unique index. |

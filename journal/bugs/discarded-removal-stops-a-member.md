@@ -1,6 +1,6 @@
 # A removal that a vouch discarded stops a member
 
-Entry: `recheck4-core-1`. Found by a tester of the fixes for vouches. Open.
+Entry: `recheck4-core-1`. Found by a tester of the fixes for vouches. It ended with the removal of `cluster vouch`.
 
 **Symptom.** A vouch for an empty disk discarded a node's replacement. When the replacing node returned with its directory, the replaced one stopped all of its replicas, and writes got RETRY. No loss was seen.
 

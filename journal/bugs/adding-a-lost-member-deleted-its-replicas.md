@@ -16,6 +16,7 @@
 **Rejected.** Storing the copy: one contact with a node of a copied cluster would stop the original for good.
 
 **Tests.** In `LostMemberTest`: `addingTheMemberAgainResumesNoImage`, `imagesStayStoppedWhileTheMemberIsDown`, `stopForAnOlderCopyNamesTheMemberAndEndsWithARestartWithoutIt` and `memberThatTheImagesAddBeforeItsReturnKeepsItsReplicas`. `ChangeLogTest.logLacksNoChangeOfAnAncestorWhateverItHasEvicted`.
+The script passes with `cluster add` and with the pause. The 1,000 seeds from 1020000001 pass, as do the 1,000 from 1020100001 with the fix for [`repairs10-5`](images-that-added-a-node-never-stopped.md).
 
 **Cost.** A cluster that a node of its copy has stopped needs a restart, besides the stop of that node.
 

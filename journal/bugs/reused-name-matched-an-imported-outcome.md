@@ -7,9 +7,9 @@
 **Cause.** The check for [reused names](reused-column-name-matched-another-request.md) saw only the source's definitions, and only a column's later names.
 
 **Fix.** `AmbiguousColumns` follows each name from the source through the later imported catalogs to the importing cluster. If a column had several names and one was reused, a request matches only if it does so without that name. Within one cluster, a column's earlier names count too.
-No catalog has the renames from before cluster version 7, but only an outcome of that time can precede one, and it has only the weak hash. So under a former definition, a one-shot request for tables that is valid now matches no such outcome.
+No catalog has the renames from before cluster version 7, but only an outcome of that time can precede one, and it has only the weak hash. So under a former definition of a table, a one-shot request for tables that is valid now matches no such outcome.
 
-**What failed.** The first fix checked only the source's former definitions, and only against the importing cluster.
+**What failed.** The first fix checked only the source's former definitions, and only against the importing cluster. The rule for the weak hash at first applied to a former definition of a collection too, which has no columns (`UncomparableResendTest.requestFromBeforeTheFinalizationIsADuplicateAfterItsCollectionWasRecreated`).
 
 **Tests.** In `ImportedOutcomeTest`: `nameThatTheSourceRenamedAndThisClusterReusedIsAConflict`, `nameThatBothClustersRenamedAndThisOneReusedIsAConflict`, `nameThatIsRenamedAndReusedAlongAChainOfImportsIsAConflict`, `nameOfARenamedColumnThatIsDroppedAndReusedIsAConflict` and `nameThatTheSourceReusedAfterARenameBeforeItsFinalizationIsAConflict`. In `UncomparableResendTest`: `nameThatIsReusedAfterARenameBeforeTheFinalizationIsAConflict`.
 

@@ -42,8 +42,8 @@ record FormerSchemaComparer(
 
   /**
    * Returns whether {@code call} names tables and is valid now, so that it may be a new request. It
-   * must then match no outcome from before cluster version 7 under a former definition, because no
-   * catalog has the renames of that time. Such an outcome has only the weak hash.
+   * must then match no outcome from before cluster version 7 under a former definition of a table,
+   * because no catalog has the renames of that time. Such an outcome has only the weak hash.
    */
   static boolean mayReuseColumnName(RequestBinder binder, ClientCall call) {
     if (call.openRequest().kind() != RequestView.Kind.TRANSACT
@@ -56,6 +56,11 @@ record FormerSchemaComparer(
     } catch (TwofoldException _) {
       return false;
     }
+  }
+
+  /** Returns whether a table of {@code former} differs from its definition in {@code current}. */
+  static boolean hasFormerTable(Catalog former, Catalog current) {
+    return !current.tables().entrySet().containsAll(former.tables().entrySet());
   }
 
   /** Returns the earlier definitions of the stores of {@code call} in {@code catalog}. */
@@ -118,13 +123,14 @@ record FormerSchemaComparer(
     }
     Runnable onConflict =
         () -> timerLoop.execute(() -> compareUnderNext(call, catalogs, needsStrongHash, conflict));
-    CoordinatorRequest bound = tryBind(call, catalogs.next());
+    Catalog former = catalogs.next();
+    CoordinatorRequest bound = tryBind(call, former);
     // Without its id, a read would run.
     if (bound == null || bound.id() == null) {
       onConflict.run();
     } else {
       CoordinatorRequest sent =
-          needsStrongHash
+          needsStrongHash && hasFormerTable(former, call.catalog)
               ? bound.withWork(
                   bound.work().withFingerprint(Fingerprints.clearWeakHash(bound.fingerprint())))
               : bound;

@@ -80,15 +80,19 @@ record ImportedOutcomeMatcher(RequestBinder binder) {
    * Stored results are omitted, since they may have values that were dropped.
    */
   private @Nullable Match findFormerMatch(ClientCall call, Outcome outcome, List<Catalog> sources) {
-    if (!requireNonNull(outcome.origin()).isCatalogKnown()
-        || (!Fingerprints.hasStrongHash(outcome.fingerprint())
-            && FormerSchemaComparer.mayReuseColumnName(binder, call))) {
+    if (!requireNonNull(outcome.origin()).isCatalogKnown()) {
       return null;
     }
+    boolean omitsFormerTables =
+        !Fingerprints.hasStrongHash(outcome.fingerprint())
+            && FormerSchemaComparer.mayReuseColumnName(binder, call);
     Match match = null;
     for (Catalog source : sources) {
       match =
           FormerSchemaComparer.listFormerCatalogs(call, source).stream()
+              .filter(
+                  former ->
+                      !omitsFormerTables || !FormerSchemaComparer.hasFormerTable(former, source))
               .map(former -> compareRequest(call.openRequest(), former, call, outcome))
               .filter(Objects::nonNull)
               .findFirst()

@@ -151,6 +151,21 @@ final class UncomparableResendTest extends ScriptedCluster {
   }
 
   @Test
+  void requestFromBeforeTheFinalizationIsADuplicateAfterItsCollectionWasRecreated() {
+    bootCluster(StoreKind.ROWS);
+    installRelease(Feature.FORMER_DEFINITIONS.getVersion() - 1);
+    createTallies();
+    cluster.changeSchema(new SchemaChange.CreateCollection("notes"));
+    Operation put = new Operation.DocumentPut("notes", "key", "{}");
+    assertThat(waitFor(submit(ID, first.increment(), put)).isCommitted()).isTrue();
+    upgradeAndFinalize();
+    cluster.changeSchema(new SchemaChange.DropCollection("notes"));
+    cluster.changeSchema(new SchemaChange.CreateCollection("notes"));
+
+    assertDuplicate(waitFor(submit(ID, first.increment(), put)));
+  }
+
+  @Test
   @ExpectedToFail(
       value = "tools9-1: no catalog shows that no rename preceded the finalization",
       withExceptions = MultipleFailuresError.class)

@@ -33,3 +33,5 @@ Suspicions that testers of 0.6.0 had not proved, and later ones.
 | A lookup has the former order between an acceptance and the record of its enum's labels. | [Fixed](../bugs/index-had-the-order-of-other-enum-labels.md) |
 | A resent lookup with a cursor from before the finalization does not repeat its results. | No bug: it says `results_omitted`, which `IndexSortTypeTest` checks. One that only reads runs again, and its cursor is INVALID, as the manual says. |
 | An index's copy of enum labels takes the catalog past its limit. | [Fixed](../bugs/enum-labels-filled-the-catalog.md) |
+| A replay of 6,000 documents that a unique index of the older state rejects took two minutes. | No bug, by reading: a rejection ends its batch, so each such document costs one read and one failed transaction. The replay advances, and loses nothing. It was not made faster. |
+| [A pending creation](../bugs/pending-creation-prevented-a-replay.md) lets a shard replay a state from before an attachment. | Not found by reading; see [the review](../independent-check.md#the-last-fixes-for-the-stores). |

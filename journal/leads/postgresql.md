@@ -44,3 +44,8 @@ Unproved suspicions about 0.6.0 and its fixes, and what became of each.
 | `varchar(3) DEFAULT 'ab   '` is refused | [Fixed](../bugs/default-with-excess-spaces-was-refused.md) |
 | `DROP NOT NULL` is ignored, also by `table attach` | No bug: Twofold's schema may be stricter than the table, as after a dropped `CHECK`, and the manual now says so. A null is refused, by a run also as a default: `ChangedDefaultTest.nullDefaultAbortsAfterNotNullIsDroppedInPostgres`. |
 | A restored literal default of `timestamptz(0)` is not rounded | No bug: the copy is a plain `timestamp`, which rounds no value. `restore`, `export` and `import` now name that loss. |
+| An acceptance or an `add-index` ignores a failure to read an enum's labels | [Fixed](../bugs/new-index-had-outdated-enum-labels.md) |
+| After `ALTER TYPE ... RENAME TO`, `table attach` says that the column is missing | [Fixed](../bugs/renamed-type-was-reported-as-a-missing-column.md) |
+| One default whose text cannot be parsed ends the planning of all defaults of its row | [Fixed](../bugs/planning-of-a-default-refused-valid-inserts.md): no text is parsed any more |
+| In a restored table, an array that is not written as PostgreSQL prints it follows all others in an index | Open, like [such a range](../bugs/lookup-ordered-a-later-array-as-text.md), and in the same row of the README |
+| A user's type that has a built-in type's name in another schema gets that type's sort key | Not examined |

@@ -345,6 +345,21 @@ class AttachedImportTest {
   }
 
   @Test
+  void nullMarkLeavesATextHeldColumnToItsTrigger() throws IOException, SQLException {
+    attachTable(
+        """
+        CREATE TABLE t (id int8 PRIMARY KEY, details jsonb NOT NULL);
+        CREATE OR REPLACE FUNCTION set_details() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.details = to_jsonb(NEW.id); RETURN NEW; END';
+        CREATE TRIGGER set_details BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION set_details()
+        """);
+    Path file = Files.writeString(directory.resolve("rows.csv"), "id,details\n1,NULL\n");
+
+    ImportFixtures.runImport(cluster, "--table", "t", "--null=NULL", file).assertSuccess();
+
+    assertThat(listValues("details")).containsExactly(Value.of("1"));
+  }
+
+  @Test
   void changedDefaultIsNamedAndIsNoValueForTheNullMark() throws IOException, SQLException {
     attachTable(
         "CREATE TABLE t (id int8 PRIMARY KEY, total int8 NOT NULL DEFAULT 1, time timestamptz(0))");

@@ -2,6 +2,7 @@ package io.twofold.node;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
+import io.twofold.model.Limits;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.SqlTraits;
@@ -59,7 +60,10 @@ final class ComparedTypeRecorder {
     return new ComparedTypeRecorder(changer, List.of()).runRound(catalog, stores, Map.of());
   }
 
-  /** Records the labels that {@code addition} needs and {@link EnumLabelLimits} has omitted. */
+  /**
+   * Records the present labels for {@code addition}, or fails. {@link EnumLabelLimits} may have
+   * omitted them, or the inspection after an acceptance may have failed.
+   */
   static CompletableFuture<?> recordLabels(SchemaChanger changer, SchemaChange addition) {
     Catalog catalog = changer.topology().getMetadata().catalog();
     if (!(addition instanceof SchemaChange.AddIndex add)
@@ -70,14 +74,13 @@ final class ComparedTypeRecorder {
         add.columns().stream()
             .skip(1)
             .flatMap(name -> catalog.getTable(add.table()).schema().findColumn(name).stream())
-            .filter(
-                column -> column.traits().isComparedAsEnum() && column.traits().labels().isEmpty())
+            .filter(column -> column.traits().isComparedAsEnum())
             .map(Column::name)
             .toList();
-    return columns.isEmpty()
+    ComparedTypeRecorder recorder = new ComparedTypeRecorder(changer, columns);
+    return columns.isEmpty() || !recorder.isEnabled()
         ? CompletableFuture.allOf()
-        : new ComparedTypeRecorder(changer, columns)
-            .runRound(catalog, StoreName.ofTable(add.table())::equals, Map.of());
+        : recorder.recordTypes(new TableState(catalog.getTable(add.table()), ""));
   }
 
   /**
@@ -220,11 +223,15 @@ final class ComparedTypeRecorder {
         new LinkedHashMap<>(SqlTraits.addComparedTypes(catalog, table.id(), types).tables());
     // The names in columns may precede a rename.
     if (current.id() == table.id() && current.alteredVersion() == table.alteredVersion()) {
+      boolean mayAddDefaults =
+          CatalogLimits.computeOwnSize(catalog)
+                  + columns.stream().mapToInt(Column::getDefaultByteCount).sum()
+              <= Limits.MAX_CATALOG_BYTES;
       tables.computeIfPresent(
           table.schema().name(),
           (_, typed) ->
               typed.withSchema(
-                  typed.schema().mapColumns(column -> updateDefault(column, columns))));
+                  typed.schema().mapColumns(column -> updateDefault(column, columns, mayAddDefaults))));
     }
     Catalog changed =
         EnumLabelLimits.limitLabels(
@@ -262,9 +269,12 @@ final class ComparedTypeRecorder {
                         || !Objects.equals(stored.defaultValue(), column.defaultValue()));
   }
 
-  private static Column updateDefault(Column column, List<Column> storedColumns) {
+  private static Column updateDefault(Column column, List<Column> storedColumns, boolean mayAdd) {
+    boolean isRecordable =
+        hasOpaqueDefault(column)
+            || (mayAdd && column.traits().isOpaque() && column.traits().hasComputedDefault());
     return storedColumns.stream()
-        .filter(stored -> hasOpaqueDefault(column) && stored.name().equals(column.name()))
+        .filter(stored -> isRecordable && stored.name().equals(column.name()))
         .filter(stored -> stored.traits().isOpaque())
         .findAny()
         .map(

@@ -261,7 +261,15 @@ final class TableInspector {
     Map<String, Column> remainingColumns = new LinkedHashMap<>(stored.columns);
     for (Column column : schema.columns()) {
       Column widest = remainingColumns.remove(column.name());
-      if (widest == null
+      if (widest != null
+          && widest.traits().isOpaque()
+          && column.traits().isOpaque()
+          && !widest.traits().type().equals(PrintedTypes.getUnmarkedType(column))) {
+        violations.add(
+            "column %s has the type %s in place of %s"
+                .formatted(
+                    column.name(), widest.traits().type(), PrintedTypes.getUnmarkedType(column)));
+      } else if (widest == null
           || !widest.describeType().equals(column.describeType())
           || !widest.traits().type().equals(PrintedTypes.getUnmarkedType(column))) {
         violations.add(

@@ -2,6 +2,7 @@ package io.twofold.postgres;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.ClusterChange;
@@ -136,6 +137,58 @@ class IndexSortTypeTest extends AttachedCluster {
         .isNotEmpty()
         .map(result -> ((Result.Rows) result).rows().stream().map(row -> row.get("id")).toList())
         .containsOnly(List.of(Value.of(4), Value.of(2), Value.of(1), Value.of(3)));
+  }
+
+  @Test
+  void indexIsNotAddedWhileItsLabelsCannotBeRead() {
+    attachTables(BILLS);
+    runSql(url, "ALTER TYPE state RENAME VALUE 'open' TO 'new'");
+    cluster.world.runFor(2_000);
+    long endUs = cluster.world.nowUs() + 4_000_000;
+    cluster.resultMapper =
+        (method, result) -> {
+          if (method.equals("readColumns") && cluster.world.nowUs() < endUs) {
+            throw TwofoldException.unavailable("the connection was reset");
+          }
+          return result;
+        };
+    cluster.waitForChange(new SchemaChange.AttachTable("t"));
+    Operation lookup =
+        new Operation.RowScan("t", OWNER, Map.of(), Map.of(), 0, null).withIndex("by_state");
+
+    List<Result> results = new ArrayList<>();
+    while (cluster.world.nowUs() < endUs + 2_000_000) {
+      var _ =
+          cluster
+              .getService()
+              .changeSchema(new SchemaChange.AddIndex("t", "by_state", STATE_COLUMNS));
+      cluster.world.runFor(300);
+      results.addAll(cluster.execute(List.of(lookup)).results());
+    }
+
+    assertThat(results)
+        .isNotEmpty()
+        .map(result -> ((Result.Rows) result).rows().stream().map(row -> row.get("id")).toList())
+        .containsOnly(List.of(Value.of(4), Value.of(2), Value.of(1), Value.of(3)));
+  }
+
+  @Test
+  void refusalNamesBothNamesOfARenamedType() {
+    attachTables(BILLS);
+    runSql(url, "ALTER TYPE state RENAME TO phase");
+    cluster.world.runFor(2_000);
+
+    assertThatThrownBy(() -> cluster.waitForChange(new SchemaChange.AttachTable("t")))
+        .hasMessageContaining("column state has the type public.phase in place of public.state");
+
+    runSql(url, "ALTER TYPE phase RENAME TO state");
+    cluster.world.runFor(3_000);
+    cluster.commit(createState(6, "paid"));
+
+    cluster.changeSchema(new SchemaChange.DetachTable("t"));
+    runSql(url, "ALTER TYPE state RENAME TO phase");
+    attachAll();
+    cluster.commit(createState(7, "paid"));
   }
 
   @Test

@@ -134,6 +134,31 @@ class TextHeldEqualityTest extends AttachedCluster {
   }
 
   @Test
+  void literalDefaultIsRecordedAfterADroppedOrComputedOne() {
+    attachTables(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, dropped jsonb NOT NULL DEFAULT '1', computed jsonb DEFAULT to_jsonb(now()),
+          absent jsonb, unchanged jsonb NOT NULL DEFAULT to_jsonb(now()))
+        """);
+    runSql(url, "ALTER TABLE t ALTER dropped DROP DEFAULT");
+    cluster.waitForChange(new SchemaChange.AttachTable("t"));
+
+    runSql(
+        url,
+        "ALTER TABLE t ALTER dropped SET DEFAULT '2', ALTER computed SET DEFAULT '3', ALTER absent SET DEFAULT '4'");
+    cluster.world.runFor(4_000);
+
+    assertThat(
+            cluster
+                .waitForChange(new SchemaChange.AttachTable("t"))
+                .getTable("t")
+                .schema()
+                .columns())
+        .map(column -> column.defaultValue())
+        .containsExactly(null, Value.of("2"), Value.of("3"), Value.of("4"), null);
+  }
+
+  @Test
   void restoredUniqueIndexAdmitsValuesAsPostgresPrintsThem(@TempDir Path directory)
       throws IOException {
     attachTables(

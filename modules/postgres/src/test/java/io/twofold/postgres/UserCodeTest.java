@@ -134,6 +134,33 @@ class UserCodeTest extends AttachedCluster {
 
   @Test
   @ExpectedToFail(
+      value = "stores10-4: a dry run plans such a default through a PL/pgSQL function",
+      withExceptions = AssertionError.class)
+  void defaultWithUserCodeIsComputedWithoutUsageOfPlpgsql() {
+    String adminUrl = createDatabase();
+    String name = getDatabaseName(adminUrl);
+    runSql(
+        adminUrl,
+        "CREATE ROLE %1$s LOGIN PASSWORD 'secret'; ALTER DATABASE %1$s OWNER TO %1$s"
+            .formatted(name));
+    url = adminUrl.replaceFirst("//[^@]*@", "//" + name + ":secret@");
+    runSql(
+        url,
+        """
+        CREATE FUNCTION get_fee() RETURNS int LANGUAGE sql AS 'SELECT 3';
+        CREATE TABLE t (id int PRIMARY KEY, fee int DEFAULT get_fee())
+        """);
+    cluster = RowCluster.createOnPostgres(1, url);
+    attachAll();
+    runSql(adminUrl, "REVOKE USAGE ON LANGUAGE plpgsql FROM PUBLIC");
+
+    cluster.commit(createPut("t", 1));
+
+    assertThat(readRow("t", 1)).containsEntry("fee", Value.of(3));
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "an add that creates its row evaluates the text of the default",
       withExceptions = AssertionError.class)
   void addCreatesARowFromADefaultWhoseTextIsAmbiguous() {

@@ -593,3 +593,20 @@ Two of the other five concern the data of 0.1.0 and 0.2.0. Three are general: th
 | `35ea7a70` | 6,000 | 0 | |
 | `559c7d17` | 7,000 | 3 | A replay from within a detachment, [a probe's lease](bugs/probe-of-a-stopped-node-held-its-snapshot.md), and [a write under fast clocks](bugs/document-written-under-fast-clocks-expires-late.md) |
 | `f24a0ca8` | 4,000 | 1 | [A split that a restart stalled](bugs/restart-stalled-the-split-of-an-only-replica.md), which is fixed |
+
+## The last fixes for the stores
+
+A model that wrote none of them read the changes to existing tests in `faf8b2fd`, `74f735e0`, `94028bd4`, `49f38680`, `5092afa8`, `21a1bbbb`, `737904e0`, `8e64ac3d`, `98e72f26` and `6ff10b5c`. None lost strictness.
+Nine only add lines. `5092afa8` removes an `@ExpectedToFail` in `ReattachedConstraintTest`, keeps its assertion, and adds a duplicate row and three assertions.
+
+It also read `6ff10b5c` for a way to take an attached collection for a created one, which would allow a replay from before the attachment. It ran nothing for this.
+
+| Case | Result |
+|---|---|
+| The marker is not yet written | No catalog has the collection before its marker. |
+| An older state lacks the marker | The reading counts only if the flush then raises its fence. A state that allows that, or a replay's, also counted as a creation before this commit; its documents stop the collection as a foreign write. |
+| A replay has revoked the marker | A revoked marker still counts as an attachment. |
+| The marker was removed | Only a detachment or a later creation under that name removes it, when the attached collection is gone. |
+| A deposed primary answers the read of the markers | A linearizable read of the registration precedes it, except while an earlier update of the catalog has failed on that node. |
+
+That exception is not excluded. It also needs an attachment during that election, a flush that then commits on the new primary, a failed registration, no report of the pending collection, and later an older state.

@@ -231,7 +231,9 @@ final class ComparedTypeRecorder {
           table.schema().name(),
           (_, typed) ->
               typed.withSchema(
-                  typed.schema().mapColumns(column -> updateDefault(column, columns, mayAddDefaults))));
+                  typed
+                      .schema()
+                      .mapColumns(column -> updateDefault(column, columns, mayAddDefaults))));
     }
     Catalog changed =
         EnumLabelLimits.limitLabels(

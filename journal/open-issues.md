@@ -19,6 +19,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | MongoDB returns to a state from before a creation that stayed pending while MongoDB was reachable. | [`clients10-5`](bugs/pending-creation-prevented-a-replay.md) | `DeferredWritesTest.creationThatStaysPendingPreventsNoReplay` |
 | A Java client or command of 0.3.0 or earlier is used. | [Row 1.12](documented-limits.md#1-lost-data-and-wrong-answers) | None: the faults are inside those released clients |
 | A CSV file has a null mark, and an empty field in a string column. | [`operator10-4`](bugs/empty-field-beside-a-null-mark-is-no-default.md) | `DatabaseExportImportTest.emptyFieldBesideANullMarkIsTheDefaultOfAString` |
+| A null mark meets a literal default that the catalog lacks. | [`stores10-5`](bugs/null-mark-for-a-trigger-was-refused.md) | None: the import cannot tell that default from a computed one, which may take the mark |
 | An export goes into another type that is held as text and cannot express its value. | [`tools10-4`](bugs/import-rounded-exported-values.md) | `ImportRoundingTest.offsetThatTheTypeWouldDropStopsTheImport` |
 | An export's type that is held as text goes into a `string` column that was created through Twofold. | [`operator10-2`](bugs/import-gave-an-attached-text-column-a-type.md) | None: an import that follows an aborted one finds the same table, and must give it the type |
 | A constant default changes in PostgreSQL, and a write follows at once or goes to a copy. | [`clients10-3`](bugs/changed-constant-default-is-ignored.md) | None that is expected to fail. `AttachedImportTest.changedDefaultIsNamedAndIsNoValueForTheNullMark` asserts only the notice |
@@ -60,7 +61,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A unique index or foreign key is added while the nodes are short of CPU. | [Independent check](independent-check.md#the-built-in-stores) | None: the check [no longer starts again](bugs/constraint-check-started-again.md), and the simulator does not model CPU time |
 | Before `cluster finalize`, a column is renamed between the addition of a unique index on it and a resend of that request. | [`repairs8-4`](bugs/renamed-index-was-reported-as-undone.md) | `InterruptedConstraintCheckTest.resentAdditionRecognizesItsIndexAfterARenameBeforeTheFinalization` |
 | An exported row fits an index only with its sort keys, so the index follows the publication. | [`stores9-3`](bugs/import-omitted-an-index-that-needs-its-sort-keys.md) | `AttachedImportTest.indexWhoseRowFitsOnlyWithItsSortKeyPrecedesThePublication` |
-| A request from before the finalization is resent after its table, collection, column or index was created again. | [`tools9-1`](bugs/reused-name-matched-an-imported-outcome.md) | `UncomparableResendTest.requestFromBeforeTheFinalizationIsADuplicateAfterItsTableWasRecreated` |
+| A request from before the finalization is resent after its table, column or index was created again. | [`tools9-1`](bugs/reused-name-matched-an-imported-outcome.md) | `UncomparableResendTest.requestFromBeforeTheFinalizationIsADuplicateAfterItsTableWasRecreated` |
 | A request is resent after its column was renamed and that name reused. | [`repairs8-2`](bugs/reused-column-name-matched-another-request.md) | `UncomparableResendTest.requestWhoseColumnNameWasReusedIsADuplicate` |
 | A request is resent after a restore, and a `real` column had rounded its value. | [`transfer6-7`](bugs/resend-after-a-drop-or-rename-conflicted.md) | `ComputedDefaultTest.resentValueThatWasRoundedIsADuplicateAfterARestore` |
 | A request that 0.6.0 decided is resent, with both signs among its fifth and later zeros, or with a parameter of over 100 characters. | [`values7-3`](bugs/new-refusals-made-resends-conflict.md) | `ComparedRequestTest.sixZerosMatchAnEarlierRequestWhoseLastZeroWasNegative`. It shows only the zeros |

@@ -1,6 +1,6 @@
 # An import refused a null mark that a trigger replaces
 
-**Name:** `stores10-5`. **Found by** a tester of the fixes for the stores. [The refusal of a mark for a literal default](null-mark-became-a-default.md) caused it.
+**Names:** `stores10-5` and `tools10-2`. **Found by** two testers of the fixes. [The refusal of a mark for a literal default](null-mark-became-a-default.md) caused it.
 
 **Symptom.** `import --null` refused the mark in a `tsvector NOT NULL` that an insert trigger sets.
 
@@ -10,4 +10,4 @@
 
 **Test.** `AttachedImportTest.nullMarkLeavesATextHeldColumnToItsTrigger`.
 
-**Cost.** A literal that the catalog lacks counts as computed, so the mark becomes that default, as in 0.6.0. That is one of over 1,024 bytes, or any before cluster version 7.
+**Open.** A literal that the catalog lacks counts as computed, so the mark becomes that default, as in 0.6.0. That is one of over 1,024 bytes, or any before cluster version 7.

@@ -13,7 +13,7 @@ No catalog has the renames from before cluster version 7, but only an outcome of
 
 **Tests.** In `ImportedOutcomeTest`: `nameThatTheSourceRenamedAndThisClusterReusedIsAConflict`, `nameThatBothClustersRenamedAndThisOneReusedIsAConflict`, `nameThatIsRenamedAndReusedAlongAChainOfImportsIsAConflict`, `nameOfARenamedColumnThatIsDroppedAndReusedIsAConflict` and `nameThatTheSourceReusedAfterARenameBeforeItsFinalizationIsAConflict`. In `UncomparableResendTest`: `nameThatIsReusedAfterARenameBeforeTheFinalizationIsAConflict`.
 
-**Cost.** A true resend with such a name gets ID_CONFLICT with the `outcome`. Within one cluster so does any resend for that table from before the reuse. So does a resend from before the finalization once its table, column or index was dropped and created again, as in 0.6.0: `UncomparableResendTest.requestFromBeforeTheFinalizationIsADuplicateAfterItsTableWasRecreated` is expected to fail. In a tester's run, so did a request for a table and a collection once only the collection was created again.
+**Cost.** A true resend with such a name gets ID_CONFLICT with the `outcome`. Within one cluster so does any resend for that table from before the reuse. So does a resend from before the finalization once its table, column or index was dropped and created again, as in 0.6.0: `UncomparableResendTest.requestFromBeforeTheFinalizationIsADuplicateAfterItsTableWasRecreated` is expected to fail.
 
 **Open.** Two cases remain, since a rename leaves no other trace in a catalog.
 

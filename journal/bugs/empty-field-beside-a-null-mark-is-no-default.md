@@ -11,3 +11,5 @@
 **Tests.** In `DatabaseExportImportTest`: `emptyFieldBesideANullMarkIsTheDefaultOfAString` is expected to fail, and `emptyStringOfCopyIsKeptBesideANullMark` shows what a fix must keep.
 
 **An empty row.** `COPY` writes a row of only empty strings as bare separators. The import skips it like a spreadsheet's empty row, and prints "skipped 0", as runs on real processes showed. `emptyRowIsSkippedBesideANullMark` asserts that skip.
+
+**A row of only empty fields** is ambiguous likewise: a spreadsheet's empty row, or the empty strings of `COPY`. Release 0.6.0 imported it beside a mark. It is now skipped, and if all its columns are strings the command counts it and says how to import it (`rowThatCopyWritesForEmptyStringsIsCountedAsSkipped`).

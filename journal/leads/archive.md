@@ -27,3 +27,6 @@
 | A null mark is left to a computed default in CSV, but refused in `postgres-text`. | No bug: that format refuses it as `COPY` does, and neither stores a null |
 | An import rounds a value for a copy of a narrower `numeric`. | [Fixed](../bugs/import-rounded-exported-values.md) |
 | An import gives the source's type to a string column that the operator created. | [Open](../bugs/import-gave-an-attached-text-column-a-type.md), except in an attached table: such a table then compares as one that the import had created. Not run with a unique index. |
+| Beside a null mark, a row of only empty strings from `COPY` is skipped without a count. | [Now counted](../bugs/empty-field-beside-a-null-mark-is-no-default.md), but still not imported |
+| A resend from before the finalization conflicts once only its collection was created again. | [Fixed](../bugs/reused-name-matched-an-imported-outcome.md) |
+| After a restart during an outage of the store, `earliest_time` is null and `latest_time` is earlier until the store returns. | Not examined. The restores of those runs were complete. |

@@ -17,3 +17,4 @@
 | A `traceparent` of a later version gets no span. | [Fixed](../bugs/later-traceparent-version-was-ignored.md) |
 | `tracestate` is not exported. | No bug: nothing promises it, and [the manual](../../docs/operations/tracing.md) says that it is ignored |
 | A call does not probe a node that has refused it once and has started since. | No bug, by reading: the call asks it again in its turn, after the tries of the silent addresses, as in 0.6.0. [Probing it](../bugs/silent-addresses-used-up-the-connect-timeout.md) let a near node displace every try to a distant one. |
+| `close()` of the Java client while it connects can log a `RejectedExecutionException`. | Not examined |

@@ -242,6 +242,20 @@ class DatabaseExportImportTest {
     assertThat(scanTable()).isEmpty();
   }
 
+  @Test
+  void rowThatCopyWritesForEmptyStringsIsCountedAsSkipped() throws IOException {
+    name += "_countries";
+    List<Column> columns =
+        List.of(Column.of("code", ColumnType.STRING), Column.of("country", ColumnType.STRING));
+    cluster.client.createTable(new TableSchema(name, List.of("code"), List.of(), columns));
+
+    String output =
+        runImport("--table", writeLines("a.csv", "code,country/FR,France/,//"), "--null=NA")
+            .assertSuccess();
+
+    assertThat(output).containsPattern("imported\\W+1").containsPattern("skipped\\W+1");
+  }
+
   /** {@code COPY (FORMAT csv, NULL 'NA')} writes the empty string without quotes. */
   @Test
   void emptyStringOfCopyIsKeptBesideANullMark() throws IOException {

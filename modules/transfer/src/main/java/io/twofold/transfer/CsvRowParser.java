@@ -30,6 +30,7 @@ final class CsvRowParser implements RecordParser {
   private final CSVFormat format;
   private final BytesFields bytesFields;
   private long lineNumber = 1;
+  private long emptyRowCount;
 
   /** The first line on which PostgreSQL's mark for null was read as a string, or 0. */
   private long nullMarkLineNumber;
@@ -75,6 +76,11 @@ final class CsvRowParser implements RecordParser {
           consumer.accept(
               new InputRecord(lineNumber, size, table.createOperation(parseRow(header, row))));
         }
+      } else if (hasNullMark()
+          && header != null
+          && row.size() == header.size()
+          && header.stream().allMatch(column -> column.type() == ColumnType.STRING)) {
+        emptyRowCount++;
       }
       lineNumber = parser.getCurrentLineNumber() + 1;
     }
@@ -95,6 +101,11 @@ final class CsvRowParser implements RecordParser {
   @Override
   public long getLineNumber() {
     return lineNumber;
+  }
+
+  @Override
+  public long getEmptyRowCount() {
+    return emptyRowCount;
   }
 
   /** Spaces or {@code ""} alone are data only in a row that has all the header's fields. */

@@ -8,6 +8,8 @@
 
 **Fix.** A computed column refuses it only if the catalog has a constant default for it.
 
-**Test.** `AttachedImportTest.nullMarkLeavesATextHeldColumnToItsTrigger`.
+**What failed.** Before cluster version 7 the catalog has no such default, so the first fix took the mark for it again. Until the finalization, every such column refuses the mark, as in 0.6.0.
 
-**Open.** A literal that the catalog lacks counts as computed, so the mark becomes that default, as in 0.6.0. That is one of over 1,024 bytes, or any before cluster version 7.
+**Tests.** `AttachedImportTest.nullMarkLeavesATextHeldColumnToItsTrigger` and `CsvNullMarkTest`.
+
+**Open.** A literal that the catalog lacks counts as computed, so the mark becomes that default. That is one of over 1,024 bytes, or one that the catalog had no room for.

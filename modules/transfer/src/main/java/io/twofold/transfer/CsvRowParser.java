@@ -170,7 +170,7 @@ final class CsvRowParser implements RecordParser {
   private @Nullable Value parseField(Column column, @Nullable String field) {
     if (field == null
         && hasNullMark()
-        && (!column.traits().isComputed() || column.defaultValue() != null)) {
+        && (!column.traits().isComputed() || table.mayHaveConstantDefault(column))) {
       // The mark stands for no constant default, and an opaque or changed one counts as computed.
       return Value.NULL;
     }

@@ -5,23 +5,32 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.twofold.client.TwofoldClient;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.ParsedJson;
+import io.twofold.model.ClusterStatus;
 import io.twofold.model.Column;
 import io.twofold.model.Value;
 import io.twofold.mongodb.MongoStore;
 import io.twofold.mongodb.bson.BsonMapping;
 import io.twofold.postgres.PostgresDatabase;
+import io.twofold.runtime.Feature;
 import io.twofold.runtime.Settings;
 import io.twofold.topology.TopologySettings;
 
-/** Checks an import's values as the cluster's external databases will. Errors are INVALID. */
-public record ExternalLimits(boolean hasPostgres, boolean hasMongoDb) {
-  static final ExternalLimits NONE = new ExternalLimits(false, false);
+/**
+ * Checks an import's values as the cluster's external databases will. Errors are INVALID.
+ *
+ * @param recordsOpaqueDefaults whether the catalog has the literal defaults of opaque columns
+ */
+public record ExternalLimits(
+    boolean hasPostgres, boolean hasMongoDb, boolean recordsOpaqueDefaults) {
+  static final ExternalLimits NONE = new ExternalLimits(false, false, true);
 
   public static ExternalLimits fetchLimits(TwofoldClient client) {
-    Settings settings = new Settings(client.await(client.getStatus()).settings());
+    ClusterStatus status = client.await(client.getStatus());
+    Settings settings = new Settings(status.settings());
     return new ExternalLimits(
         settings.get(TopologySettings.ROW_STORE_SERVERS) > 0,
-        settings.get(TopologySettings.DOCUMENT_STORE_SERVERS) > 0);
+        settings.get(TopologySettings.DOCUMENT_STORE_SERVERS) > 0,
+        Feature.PRINTED_TYPES.isEnabledAt(status.clusterVersion()));
   }
 
   void checkValue(Column column, Value value) {

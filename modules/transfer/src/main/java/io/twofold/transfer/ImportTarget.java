@@ -101,6 +101,11 @@ public sealed interface ImportTarget {
       return getColumn(name).traits().isGenerated();
     }
 
+    boolean mayHaveConstantDefault(Column column) {
+      return column.defaultValue() != null
+          || (column.traits().isOpaque() && !limits.recordsOpaqueDefaults());
+    }
+
     /** Returns whether PostgreSQL may reject a row that {@link #validateOperation} accepts. */
     boolean hasDryRuns() {
       return columns.values().stream()

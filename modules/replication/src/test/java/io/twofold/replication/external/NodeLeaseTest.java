@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeLeaseTest {
   private static final String FOUNDING_ID = "founding";
@@ -98,6 +99,21 @@ class NodeLeaseTest {
     nowNanos++;
     other.requireHeld(FOUNDING_ID);
     assertThat(haltCauses).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = TwofoldException.class)
+  void survivorAcquiresAfterTheOnlyHolderOfAGenerationIsExpelled() {
+    store.states.put(NodeLease.GENERATION_RECORD_ID, new State(formatHolder("copy"), 2, 2));
+    store.states.put(0, new State(formatHolder("copy"), 2, 5));
+    store.states.put(7, new State(formatHolder("original"), 1, 2));
+    removedIds.add(0);
+    other.pollStore(FOUNDING_ID);
+    nowNanos += NodeLease.TIMEOUT_AFTER_FAILURE.toNanos();
+
+    other.requireHeld(FOUNDING_ID);
+
+    assertThat(other.isHeld()).isTrue();
   }
 
   @Test

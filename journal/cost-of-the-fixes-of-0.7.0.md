@@ -52,4 +52,16 @@ The same method at 40,000/s, against `a41cb914`. The second workload is `checkin
 **`exclusive` did not hold its rate in five of the six runs**, on either commit, and the failures follow the steal. So these runs cannot show a cost, but they show that its convoy remains once the machine has a little less capacity.
 On the databases the median CPU time is 3% higher, and 5% in the pair without steal.
 
+A last series, against `8bfd458f`, had far more steal. Every audit passed. The first run of 0.6.0 on the databases had six elections, and the others none.
+
+| Workload | Commit | Failed | p50, ms | p99, ms | CPU for each commit, µs | Steal, core-seconds |
+|---|---|---|---|---|---|---|
+| `exclusive` | 0.6.0 | 484,149; 20,032; 25,090 | 4,751; 840; 836 | 9,896; 8,454; 8,454 | 1,594; 577; 546 | 209, 8, 0.3 |
+| `exclusive` | `8bfd458f` | 323,315; 423,025; 134,191 | 3,293; 3,391; 1,393 | 9,765; 9,961; 9,765 | 970; 1,102; 706 | 105, 148, 64 |
+| Databases | 0.6.0 | 80,828; 0; 0 | 336, 46, 22 | 8,192; 161; 73 | 337, 287, 297 | 224, 145, 69 |
+| Databases | `8bfd458f` | 0 | 24, 31, 64 | 120; 1,581; 3,555 | 315, 337, 328 | 67, 51, 110 |
+
+`exclusive` held its rate in none of the six runs, and its failures again rise with the steal, so they neither show nor exclude a cost.
+On the databases the median CPU time is 10% higher. Two runs of `8bfd458f` had a p99 of seconds, where 0.6.0 stayed under 0.2 s at a like steal. Their cause is not known.
+
 The fixes were timed only together.

@@ -44,6 +44,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A replay meets a rejected row of a table that is being detached, one that a split has moved, or too many for its memory, or a rule that stops a table's writes. | [`tables7-3`](bugs/replay-stopped-on-a-rejected-row.md) | `RejectedFlushTest.rowThatAPromotedStandbyRejectsDuringADetachmentHoldsBackOnlyItsTable`. It shows only the detachment |
 | Thousands of index lookups a second run on a hundred shards. | [Indexes](indexes.md#the-fan-out) | None: the simulator does not model CPU time, and on real processes the result depends on the machine |
 | Images of drained nodes pass the metadata version, and reach a current node that they know. | [`repairs10-4`](bugs/images-with-a-higher-version-stopped-the-current-nodes.md) | `LostMemberTest.imagesThatKnowOneCurrentNodeDoNotStopIt` |
+| A node that only old images have added runs beside the current disks. | [A false stop](bugs/node-added-by-images-stops-the-current-disks.md) | `LostMemberTest.nodeThatTheImagesHaveAddedDoesNotStopTheCurrentDisks` |
 | All nodes restart under load, or nodes are short of CPU, while thousands of callers retry. | Entries 5, 17, 22 | None: the simulator does not model CPU time, and on real processes the result depends on the machine. `OverloadGoodputTest` models slow participants, and passes |
 | A cluster of many machines is overloaded or grown near its capacity, or loses a coordinator or a disk on slow machines. | Entries 16, 21, 25, 26 | None: it was seen only on many machines near their capacity |
 | A site or a coordinator node fails under a high load. | [Failover](failover.md#where-the-time-went-in-050), [three sites](three-sites.md) | None: the delay is the JIT compilers' CPU time at 40,000 transactions a second or more |

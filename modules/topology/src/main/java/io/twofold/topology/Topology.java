@@ -279,7 +279,15 @@ public final class Topology {
             getEpoch().isSalvaged() ? getMetadata() : null,
             directory::getKnownTerm,
             stored -> loop.execute(() -> cache.adoptIfNewer(stored)),
+            this::lacksKnownMember,
             service -> metadataService = service);
+  }
+
+  /** Returns whether this node's copy or a divergent one has a member that {@code stored} lacks. */
+  private boolean lacksKnownMember(ClusterMetadata stored) {
+    return !getEpoch().isSalvaged()
+        && (stored.lacksMemberOf(getMetadata())
+            || cache.findDivergentCopy().filter(stored::lacksMemberOf).isPresent());
   }
 
   /** Returns a Unix time in milliseconds that no minority of wrong clocks can put ahead. */
@@ -383,7 +391,6 @@ public final class Topology {
       MetadataService service = metadataService;
       if (service != null && !getEpoch().isSalvaged()) {
         service.compareWithCopy(getMetadata(), bootstrap.getCoordinatorLoss()::onLostMember);
-        cache.findDivergentCopy().ifPresent(service::compareWithDivergentCopy);
       }
     }
     if (!requireNonNull(listener).hasMetadataReplica() && bootstrap.trySurveyPeers()) {

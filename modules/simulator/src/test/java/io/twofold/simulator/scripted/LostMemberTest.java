@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.twofold.backup.Backup;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardId;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulator.Host;
+import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,6 +59,53 @@ final class LostMemberTest extends RecoverableCluster {
 
     assertThat(tryReadCounts(first)).isEmpty();
     assertThat(countDeletedReplicas()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 50", "30, 0", "30, 50"})
+  void newMetadataLeaderIgnoresTheRetriedAddition(int imageChangeCount, int delayMs) {
+    runImagesWithoutMember(false);
+    createCollections(imageChangeCount);
+    Host leader = getLeader(ShardId.METADATA);
+    connectMember(false);
+    requestAddition((leader.id() + 1) % FOUNDER_IDS.size());
+    world.runFor(1_000 + delayMs);
+
+    leader.machine().crash(CrashMode.PROCESS_KILL);
+    world.runFor(3_000);
+    leader.machine().start();
+    world.runFor(15_000);
+
+    assertThat(tryReadCounts(first)).isEmpty();
+    assertThat(getNodeWarnings(getHost(0), getHost(0))).contains("has lost a commit");
+  }
+
+  @Test
+  void salvageListsTheShardsThatHadMovedToTheMember() throws IOException {
+    startThreeNodes();
+    List<Host.Image> images = takeImages(3);
+    addNodes(1, ALL_ROLES);
+    waitFor(getService().changeCluster(new ClusterChange.DrainNodes(List.of("node-2"))));
+    cluster.waitUntilSettled();
+    commit(first.increment(), second.increment());
+    world.runFor(1_000);
+    getHost(3).machine().crash(CrashMode.POWER_LOSS);
+    rebootOnImages(images);
+    connectMember(false);
+
+    String losses = String.join("; ", salvageWithout());
+
+    takeBackup("salvaged");
+    Map<Long, Long> countsByKey = new TreeMap<>();
+    Backup.open(directory.resolve("salvaged"))
+        .readRows((_, row) -> countsByKey.put(row.get("key").asLong(), row.get("count").asLong()));
+    List<Tally> tallies = List.of(first, second);
+    assertThat(tallies).anyMatch(tally -> countsByKey.get(tally.key()) == 0);
+    for (int index = 0; index < tallies.size(); index++) {
+      String loss = "row-%d: the newest surviving log lacks the move to [node-3]".formatted(index);
+      assertThat(countsByKey)
+          .containsEntry(tallies.get(index).key(), losses.contains(loss) ? 0L : 1L);
+    }
   }
 
   @Test
@@ -109,6 +161,22 @@ final class LostMemberTest extends RecoverableCluster {
     assertThat(getNodeWarnings(getHost(0), getHost(0))).contains("metadata-0 has lost a commit");
     assertThat(tryReadCounts(first)).isEmpty();
     assertThat(countDeletedReplicas()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node that only the images have added proves a lost member to the current disks",
+      withExceptions = MultipleFailuresError.class)
+  void nodeThatTheImagesHaveAddedDoesNotStopTheCurrentDisks() {
+    runImagesWithoutMember(false);
+    ClusterChange.NewNode added = cluster.startJoiningHost(ALL_ROLES).config().toNewNode();
+    waitFor(getService().changeCluster(new ClusterChange.AddNodes(List.of(added))));
+    world.runFor(5_000);
+
+    restoreCurrentDisks();
+
+    List<Long> counts = tryReadCounts(first);
+    assertAll(() -> assertThat(counts).containsExactly(1L));
   }
 
   /** The cluster may be the original, and the member that of a copy. */
@@ -291,12 +359,16 @@ final class LostMemberTest extends RecoverableCluster {
   }
 
   private void addMemberAgain(int gatewayId) {
+    requestAddition(gatewayId);
+    world.runFor(15_000);
+  }
+
+  private void requestAddition(int gatewayId) {
     var _ =
         getHost(gatewayId)
             .node()
             .cluster()
             .changeCluster(new ClusterChange.AddNodes(List.of(getHost(3).config().toNewNode())));
-    world.runFor(15_000);
   }
 
   /** Returns the number of replicas that node 3 has deleted since its start. */

@@ -37,7 +37,7 @@ public final class MetadataCache {
   private volatile boolean isCurrent;
 
   /** Not stored, so that a node of a copied cluster cannot stop the original for good. */
-  private @Nullable ClusterMetadata divergentCopy;
+  private volatile @Nullable ClusterMetadata divergentCopy;
 
   public MetadataCache(
       NodeRuntime runtime, LeaderDirectory leaders, ClusterMetadata initial, Observer observer) {
@@ -97,7 +97,7 @@ public final class MetadataCache {
 
   /**
    * Returns the last copy from another history that a peer has sent, if it has a member that this
-   * node's still lacks. Called on the first loop.
+   * node's still lacks. Thread-safe.
    */
   public Optional<ClusterMetadata> findDivergentCopy() {
     return Optional.ofNullable(divergentCopy).filter(getMetadata()::lacksMemberOf);

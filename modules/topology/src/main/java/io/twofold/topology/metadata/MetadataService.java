@@ -9,6 +9,7 @@ import io.twofold.runtime.RpcServer;
 import io.twofold.topology.split.SplitAttempt;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -30,35 +31,43 @@ public final class MetadataService {
 
   private final ToLongFunction<ShardId> leaderTerms;
   private final Consumer<ClusterMetadata> observer;
+  private final Predicate<ClusterMetadata> lacksKnownMember;
   private volatile ClusterMetadata current;
-  private volatile boolean hasLostCommit;
 
   private MetadataService(
       ReplicatedStore store,
       ToLongFunction<ShardId> leaderTerms,
       Consumer<ClusterMetadata> observer,
+      Predicate<ClusterMetadata> lacksKnownMember,
       ClusterMetadata current) {
 
     this.observer = observer;
+    this.lacksKnownMember = lacksKnownMember;
     this.leaderTerms = leaderTerms;
 
     this.store = store;
     this.current = current;
   }
 
-  /** {@code onStarted} gets the service once it has read the register. */
+  /**
+   * {@code onStarted} gets the service once it has read the register. Proposals are ignored while
+   * {@code lacksKnownMember} holds for the register: this leader is then deposed, or the shard has
+   * lost a commit, which adding that member again would hide.
+   */
   public static void start(
       ReplicatedStore store,
       ClusterMetadata initial,
       @Nullable ClusterMetadata salvagedCopy,
       ToLongFunction<ShardId> leaderTerms,
       Consumer<ClusterMetadata> observer,
+      Predicate<ClusterMetadata> lacksKnownMember,
       Consumer<MetadataService> onStarted) {
     loadMetadata(
         store,
         initial,
         stored -> {
-          MetadataService service = new MetadataService(store, leaderTerms, observer, stored);
+          MetadataService service =
+              new MetadataService(store, leaderTerms, observer, lacksKnownMember, stored);
           // A copy holds only committed versions, which the log of a salvaged shard may lack.
           if (salvagedCopy != null && salvagedCopy.version() > stored.version()) {
             service.commitMetadata(salvagedCopy);
@@ -71,9 +80,8 @@ public final class MetadataService {
   }
 
   /**
-   * Runs {@code onLoss} if the shard has lost the addition of a member of {@code copy}, and then
-   * ignores all proposals. A copy is committed, so a leader that is confirmed later must have its
-   * members. Thread-safe.
+   * Runs {@code onLoss} if the shard has lost the addition of a member of {@code copy}. A copy is
+   * committed, so a leader that is confirmed later must have its members. Thread-safe.
    */
   public void compareWithCopy(ClusterMetadata copy, Runnable onLoss) {
     // The former replicas of a shard that has moved show nothing about the present ones.
@@ -81,22 +89,7 @@ public final class MetadataService {
         || copy.hasMovedFrom(ShardId.METADATA, store.loop().nodeId())) {
       return;
     }
-    Runnable onConfirmed =
-        () -> {
-          hasLostCommit = true;
-          onLoss.run();
-        };
-    store.loop().execute(() -> store.confirmLeadership(onConfirmed));
-  }
-
-  /**
-   * Ignores all later proposals if the shard lacks a member of {@code divergentCopy}, since adding
-   * that member again would hide the loss. Thread-safe.
-   */
-  public void compareWithDivergentCopy(ClusterMetadata divergentCopy) {
-    if (current.lacksMemberOf(divergentCopy)) {
-      hasLostCommit = true;
-    }
+    store.loop().execute(() -> store.confirmLeadership(onLoss));
   }
 
   private static void loadMetadata(
@@ -126,7 +119,7 @@ public final class MetadataService {
             ? MetadataCodec.decodeMetadata(
                 request, List.of(codec.describeCatalog(current.catalog())))
             : null;
-    if (proposal != null && hasLostCommit) {
+    if (proposal != null && lacksKnownMember.test(current)) {
       return;
     }
     if (proposal != null && proposal.version() == current.version() + 1) {

@@ -77,7 +77,11 @@ final class RecoveryCheck {
                 .formatted(shard, fence, loggedFence));
       }
     }
-    findMissingMetadata().ifPresent(losses::add);
+    Optional<String> metadataLoss = findMissingMetadata();
+    if (metadataLoss.isPresent()) {
+      losses.add(metadataLoss.get());
+      metadata.placement().keySet().forEach(shard -> findMissingMove(shard).ifPresent(losses::add));
+    }
     reports.forEach(
         (nodeId, report) ->
             report.conflicts().forEach(text -> losses.add(nodeNames.apply(nodeId) + ": " + text)));
@@ -208,6 +212,29 @@ final class RecoveryCheck {
                             ? "the start of term " + required.getValue().term()
                             : required.getValue(),
                         required.getKey()));
+  }
+
+  /**
+   * Old images that have elected a leader outrank the logs of the nodes that the shard moved to.
+   */
+  private Optional<String> findMissingMove(ShardId shard) {
+    List<Integer> voterIds =
+        findNewestReplica(shard).stream()
+            .flatMap(replica -> replica.log().voterSets().stream())
+            .flatMap(set -> set.nodeIds().stream())
+            .toList();
+    ShardPlacement placement = metadata.getPlacement(shard);
+    List<String> names =
+        placement.replicas().stream()
+            .filter(nodeId -> !voterIds.contains(nodeId))
+            .map(nodeNames::apply)
+            .toList();
+    if (names.isEmpty() || placement.getHolders().containsAll(voterIds)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "%s: the newest surviving log lacks the move to %s. Keep their data directories, which may hold later commits"
+            .formatted(shard, names));
   }
 
   private Optional<String> findMissingMetadata() {

@@ -10,4 +10,4 @@
 
 **Test.** `LostMemberTest.imagesThatHaveAddedAnotherNodeStopForAMemberWithAHigherVersion`.
 
-**Cost.** If a cluster and a copy of it have each added a node, a contact between them can stop both until they restart apart.
+**Cost.** If a cluster and a copy of it have each added a node, a contact between them can stop both until they restart apart. A node that the images have added also [stops the current disks](node-added-by-images-stops-the-current-disks.md) if it still runs when they return.

@@ -16,8 +16,12 @@
 | A former directory never gets the lease in a salvaged cluster. | [Fixed](../bugs/salvaged-former-directory-got-no-lease.md) |
 | A node that has moved back lacks the lease while one of its shards has no leader. | No bug, by reading: nothing shows yet that it is current, and `accept-move` ends the wait. |
 | The metadata shard starts on old images that lack a schema change, but no member. | [Open](../bugs/images-lost-a-schema-change-unnoticed.md), shown in the simulator. |
-| A new metadata leader accepts a retried `cluster add` of a lost member before its first comparison. | Not examined by a run. By reading, that interval lasts up to one heartbeat. |
+| A new metadata leader accepts a retried `cluster add` of a lost member before its first comparison. | [Fixed](../bugs/new-metadata-leader-added-the-lost-member.md) |
 | The images overwrite the log of a later member while it stops them. | Not examined. In the simulator, the current disks then serve the commit. |
 | A shard stays on a leader without the lease, although another voter holds it. | Not examined. Seen once, in [`repairs10-2`](../bugs/nodes-that-moved-back-during-an-outage-got-no-lease.md). |
 | An accepted move revokes all records, so a former directory is not recognized until its node has rejoined. | Not examined |
 | A moved node counts as settled before it has its lease. | [Fixed](../bugs/moved-node-was-settled-without-its-lease.md) |
+| A node that old images have added stops the current disks. | [Open](../bugs/node-added-by-images-stops-the-current-disks.md) |
+| `NodeLeases.peerHolders` is not refreshed during a database outage, so a restarted node may join the lease through a stopped peer, and `hasRenewingVoter` then exempts former directories. | Not examined |
+| After images have added a lost member again, a move to it overwrites its logs. | Not examined |
+| The stop for a lost member, or the lease of moved nodes, fails with MongoDB, five replicas, splits or a rollback to 0.6.0. | Not examined |

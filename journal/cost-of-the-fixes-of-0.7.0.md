@@ -62,6 +62,13 @@ A last series, against `8bfd458f`, had far more steal. Every audit passed. The f
 | Databases | `8bfd458f` | 0 | 24, 31, 64 | 120; 1,581; 3,555 | 315, 337, 328 | 67, 51, 110 |
 
 `exclusive` held its rate in none of the six runs, and its failures again rise with the steal, so they neither show nor exclude a cost.
-On the databases the median CPU time is 10% higher. Two runs of `8bfd458f` had a p99 of seconds, where 0.6.0 stayed under 0.2 s at a like steal. Their cause is not known.
+On the databases the median CPU time is 10% higher, and two runs of `8bfd458f` had a p99 of seconds, for an unknown cause. So that workload ran again, against `b70f170d`, without a failure or an election:
+
+| Commit | p50, ms | p99, ms | CPU for each commit, µs | Steal, core-seconds |
+|---|---|---|---|---|
+| 0.6.0 | 17, 26, 16 | 42, 154, 65 | 316, 315, 311 | 18, 69, 15 |
+| `b70f170d` | 17, 18, 18 | 152, 77, 118 | 312, 321, 333 | 47, 25, 21 |
+
+Here the median CPU time is 2% higher. On both commits the p99 of a calm second is about 33 ms, and a few slow seconds decide that of the run.
 
 The fixes were timed only together.

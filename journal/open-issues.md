@@ -23,6 +23,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | An export goes into another type that is held as text and cannot express its value. | [`tools10-4`](bugs/import-rounded-exported-values.md) | `ImportRoundingTest.offsetThatTheTypeWouldDropStopsTheImport` |
 | An export's type that is held as text goes into a `string` column that was created through Twofold. | [`operator10-2`](bugs/import-gave-an-attached-text-column-a-type.md) | None: an import that follows an aborted one finds the same table, and must give it the type |
 | A constant default changes in PostgreSQL, and a write follows at once or goes to a copy. | [`clients10-3`](bugs/changed-constant-default-is-ignored.md) | None that is expected to fail. `AttachedImportTest.changedDefaultIsNamedAndIsNoValueForTheNullMark` asserts only the notice |
+| An `xml` column's literal default has a declaration, and its table is copied. | [`tables10-5`](bugs/recorded-inet-default-lacked-its-netmask.md) | `ChangedDefaultTest.recordedXmlDefaultKeepsItsDeclaration` |
 | A row is written whose `xml[]` has a declaration. | [`tools10-3`](bugs/flush-changed-an-xml-value.md) | `OrdinaryTypesTest.updateOfAnotherColumnKeepsTheDeclarationsInAnXmlArray` |
 | An expression replaces a MongoDB `long` past 32 bits with a result that fits 32 bits. | [Types of results](bugs/result-of-large-longs-became-an-int.md) | `MongoAttachmentTest.largeLongThatAnExpressionMakesSmallStaysALong` |
 | A cluster before version 7, or its copy, has a user's type that is no enum. | [Earlier attachments](bugs/earlier-attachment-compared-a-range-as-text.md) | `TextHeldEqualityTest.copiedRangeOfAnEarlierAttachmentIsNotComparedAsText` |
@@ -63,6 +64,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A unique index or foreign key is added while the nodes are short of CPU. | [Independent check](independent-check.md#the-built-in-stores) | None: the check [no longer starts again](bugs/constraint-check-started-again.md), and the simulator does not model CPU time |
 | Before `cluster finalize`, a column is renamed between the addition of a unique index on it and a resend of that request. | [`repairs8-4`](bugs/renamed-index-was-reported-as-undone.md) | `InterruptedConstraintCheckTest.resentAdditionRecognizesItsIndexAfterARenameBeforeTheFinalization` |
 | An exported row fits an index only with its sort keys, so the index follows the publication. | [`stores9-3`](bugs/import-omitted-an-index-that-needs-its-sort-keys.md) | `AttachedImportTest.indexWhoseRowFitsOnlyWithItsSortKeyPrecedesThePublication` |
+| A default changes before a CSV import with empty fields in that column resumes. | [`tables10-3`](bugs/import-cannot-resume-after-a-changed-default.md) | `AttachedImportTest.importResumesAfterAChangedDefault` |
 | A request from before the finalization is resent after its table, column or index was created again. | [`tools9-1`](bugs/reused-name-matched-an-imported-outcome.md) | `UncomparableResendTest.requestFromBeforeTheFinalizationIsADuplicateAfterItsTableWasRecreated` |
 | A request is resent after its column was renamed and that name reused. | [`repairs8-2`](bugs/reused-column-name-matched-another-request.md) | `UncomparableResendTest.requestWhoseColumnNameWasReusedIsADuplicate` |
 | A request is resent after a restore, and a `real` column had rounded its value. | [`transfer6-7`](bugs/resend-after-a-drop-or-rename-conflicted.md) | `ComputedDefaultTest.resentValueThatWasRoundedIsADuplicateAfterARestore` |

@@ -382,6 +382,46 @@ class AttachedImportTest {
   }
 
   @Test
+  void exportWithChangedDefaultsImportsIntoATableWithThePresentOnes() throws SQLException {
+    attachTable("CREATE TABLE t (id int8 PRIMARY KEY, total int8 DEFAULT 1, note text)");
+    runSql("ALTER TABLE t ALTER total SET DEFAULT 2, ALTER note SET DEFAULT 'none'");
+    attachTable("SELECT 1");
+    cluster.commit("put-defaults", new Operation.RowPut("t", ImportFixtures.KEY, Map.of()));
+    Path export = ImportFixtures.exportCluster(cluster, directory);
+    dropTable();
+    attachTable(
+        "CREATE TABLE t (id int8 PRIMARY KEY, total int8 DEFAULT 2, note text DEFAULT 'none')");
+
+    ImportFixtures.runImport(cluster, export).assertSuccess();
+
+    assertThat(listValues("total")).containsExactly(Value.of(2));
+  }
+
+  @Test
+  void importThatCannotResumeAfterAChangedDefaultAdvisesAnotherFile()
+      throws IOException, SQLException {
+    repeatImportAfterAChangedDefault().assertFailure("cannot resume", "only the missing records");
+
+    importFile("missing.csv", "id,total\n2,\n").assertSuccess();
+    assertThat(listValues("total")).containsExactlyInAnyOrder(Value.of(1), Value.of(2));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "tables10-3: the changed default changes the fingerprint of a finished batch",
+      withExceptions = AssertionError.class)
+  void importResumesAfterAChangedDefault() throws IOException, SQLException {
+    repeatImportAfterAChangedDefault().assertSuccess();
+  }
+
+  private CommandRun repeatImportAfterAChangedDefault() throws IOException, SQLException {
+    attachTable("CREATE TABLE t (id int8 PRIMARY KEY, total int8 NOT NULL DEFAULT 1)");
+    importFile("rows.csv", "id,total\n1,\n").assertSuccess();
+    attachTable("ALTER TABLE t ALTER total SET DEFAULT 2");
+    return importFile("rows.csv", "id,total\n1,\n");
+  }
+
+  @Test
   void nullMarkIsNotTheDefaultOfATextHeldColumn() throws IOException, SQLException {
     attachTable("CREATE TABLE t (id int8 PRIMARY KEY, total numeric(20, 2) NOT NULL DEFAULT 0)");
     Path file = Files.writeString(directory.resolve("rows.csv"), "id,total\n1,NULL\n");

@@ -108,7 +108,20 @@ record Attacher(
                         isChanged ->
                             isChanged
                                 ? fallback.apply(active)
-                                : request.applyOnce(metadata -> metadata).thenApply(_ -> active)));
+                                : requireDryRunPrivilege(active)
+                                    .thenCompose(_ -> request.applyOnce(metadata -> metadata))
+                                    .thenApply(_ -> active)));
+  }
+
+  /** A table that was attached without dry runs needs them once a default has changed. */
+  private CompletableFuture<?> requireDryRunPrivilege(Catalog catalog) {
+    ExternalStores stores = changer.externalStores();
+    Catalog.Table table = stores.installsGuards(role) ? catalog.tables().get(name) : null;
+    return table != null
+            && table.schema().columns().stream()
+                .anyMatch(column -> column.traits().hasComputedDefault())
+        ? stores.requireRows("attach a table").requireDryRunPrivilege(name)
+        : CompletableFuture.allOf();
   }
 
   /**

@@ -33,6 +33,12 @@ import java.util.function.UnaryOperator;
 final class ComparedTypeRecorder {
   private static final int POLL_INTERVAL_MS = 1_000;
 
+  /**
+   * The type of an {@code inet} column from before cluster version 7. Its values always have a
+   * netmask, which the default that an inspection reads may lack.
+   */
+  private static final String INET_WITH_NETMASK = "inet";
+
   private final SchemaChanger changer;
 
   /** The columns that need labels for an index that is about to be added. */
@@ -272,6 +278,9 @@ final class ComparedTypeRecorder {
   }
 
   private static Column updateDefault(Column column, List<Column> storedColumns, boolean mayAdd) {
+    if (column.traits().type().equals(INET_WITH_NETMASK)) {
+      return column;
+    }
     boolean isRecordable =
         hasOpaqueDefault(column)
             || (mayAdd && column.traits().isOpaque() && column.traits().hasComputedDefault());

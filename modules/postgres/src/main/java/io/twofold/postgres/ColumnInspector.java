@@ -148,6 +148,13 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
         stored.columns.put(sql.name(), column);
       } catch (TwofoldException e) {
         stored.violations.add(e.getError().message());
+      } catch (SQLException e) {
+        // Class 22 has the data exceptions. An open transaction accepts no further statement.
+        if (!String.valueOf(e.getSQLState()).startsWith("22") || session.isInTransaction()) {
+          throw e;
+        }
+        stored.violations.add(
+            "the default of column %s fails: %s".formatted(sql.name(), e.getMessage()));
       }
     }
     for (TypePart part :

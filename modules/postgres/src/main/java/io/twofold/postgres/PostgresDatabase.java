@@ -330,6 +330,14 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   @Override
+  public void requireDryRunPrivilege(String name) throws DatabaseException {
+    TableInspector.requireNone(
+        name,
+        runOnPooledSession(
+            session -> session.queryStrings(TableInspector.MISSING_TEMPORARY_PRIVILEGE)));
+  }
+
+  @Override
   public Map<Integer, String> readDefinitionVersions(String foundingId) throws DatabaseException {
     return runOnPooledSession(
         session -> {

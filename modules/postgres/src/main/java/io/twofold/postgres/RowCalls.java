@@ -189,7 +189,11 @@ final class RowCalls {
               monitor.findProblems(session, caller.foundingId(), readyTables);
           findCastProblems(session, caller, pendingTableIds.isEmpty())
               .forEach(
-                  (id, message) -> problems.putIfAbsent(id, new TableProblem(message, true, true)));
+                  (id, message) ->
+                      problems.merge(
+                          id,
+                          new TableProblem(message, true, true),
+                          (found, cast) -> found.isWritable() ? cast : found));
           boolean hasCurrentFormat =
               new IncompleteGuards(session, caller.foundingId()).findTables().isEmpty();
           requireOwnTables(FencingToken.query(session, caller, List.of()), caller);

@@ -160,6 +160,10 @@ public final class SqlSession implements AutoCloseable {
     }
   }
 
+  boolean isInTransaction() throws SQLException {
+    return !connection.getAutoCommit();
+  }
+
   boolean isPooled() {
     return settings.isPooled();
   }

@@ -136,7 +136,7 @@ final class TableInspector {
             OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = t.oid AND atttypid >= 16384)
           """;
 
-  private static final String MISSING_TEMPORARY_PRIVILEGE =
+  static final String MISSING_TEMPORARY_PRIVILEGE =
       """
       SELECT format('its dry runs need GRANT TEMPORARY ON DATABASE %I TO %I', current_database(), current_user)
       WHERE NOT has_database_privilege(current_database(), 'TEMPORARY')
@@ -456,6 +456,10 @@ final class TableInspector {
   }
 
   private void requireNone(List<String> violations) {
+    requireNone(name, violations);
+  }
+
+  static void requireNone(String name, List<String> violations) {
     if (!violations.isEmpty()) {
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED,

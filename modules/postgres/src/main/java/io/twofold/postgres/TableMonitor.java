@@ -45,13 +45,16 @@ final class TableMonitor {
       SELECT table_id, used, %s, %s,
         has_table_privilege(relation, 'SELECT') AND NOT row_security_active(relation),
         concat(%s, ARRAY(SELECT has_table_privilege(relation, unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[])))),
-        CASE guard_state WHEN 'GUARDED' THEN guard_version END
+        CASE guard_state WHEN 'GUARDED' THEN guard_version END, (%s)
       FROM twofold_internal.tables JOIN twofold_internal.clusters USING (founding_id),
         format('%%I.%%I', schema_name, name) used
       WHERE founding_id = ? AND table_id = ANY (?)
       """
           .formatted(
-              TableGuard.HAS_RECORDED_COLUMNS, TableGuard.HAS_RECORDED_GUARD, DEFINITION_VERSION);
+              TableGuard.HAS_RECORDED_COLUMNS,
+              TableGuard.HAS_RECORDED_GUARD,
+              DEFINITION_VERSION,
+              TableInspector.MISSING_TEMPORARY_PRIVILEGE);
 
   private static final String DEFINITION_VERSIONS =
       """
@@ -78,7 +81,8 @@ final class TableMonitor {
       boolean hasRecordedGuard,
       boolean canSelect,
       Definition definition,
-      @Nullable String guardVersion) {}
+      @Nullable String guardVersion,
+      @Nullable String missingDryRunPrivilege) {}
 
   /** Returns the message for a table whose rows someone else may have changed. */
   static String describeForeignChange(String tableName) {
@@ -127,6 +131,13 @@ final class TableMonitor {
       } else if (!violations.isEmpty()) {
         String message = TableInspector.describeFlushViolations(name, violations);
         problems.put(table.id(), new TableProblem(message, state.canSelect(), false));
+      } else if (state.missingDryRunPrivilege() != null
+          && table.schema().columns().stream()
+              .anyMatch(column -> column.traits().hasComputedDefault())) {
+        String message =
+            "table %s has a changed or computed default, so %s"
+                .formatted(name, state.missingDryRunPrivilege());
+        problems.put(table.id(), new TableProblem(message, true, true, true));
       }
     }
     return problems;
@@ -166,7 +177,8 @@ final class TableMonitor {
                 row.getBoolean(4),
                 row.getBoolean(5),
                 new Definition(requireNonNull(tablesById.get(row.getInt(1))), row.getString(6)),
-                row.getString(7)),
+                row.getString(7),
+                row.getString(8)),
         foundingId,
         session.createArray("int4", tablesById.keySet().toArray(Integer[]::new)));
   }

@@ -1,6 +1,7 @@
 package io.twofold.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Defaults that are changed in PostgreSQL while their table is attached. */
 class ChangedDefaultTest extends AttachedCluster {
@@ -191,6 +193,68 @@ class ChangedDefaultTest extends AttachedCluster {
     cluster.commit(createPut("t", 1));
 
     assertThat(readRow("t", 1)).containsEntry("code", Value.of("ab "));
+  }
+
+  @Test
+  void overflowingDefaultHidesNoOtherChangedDefault() {
+    attachTables(
+        "CREATE TABLE t (id int PRIMARY KEY, role text DEFAULT 'admin', discount numeric(4, 2) DEFAULT 0, total numeric(20, 19))");
+    migrate(
+        "ALTER TABLE t ALTER role SET DEFAULT 'viewer', ALTER discount SET DEFAULT 100, ALTER total SET DEFAULT 100");
+
+    cluster.commit(
+        new Operation.RowPut(
+            "t", createKey(1), Map.of("discount", Value.of("1"), "total", Value.of("1"))));
+
+    assertThat(readRow("t", 1)).containsEntry("role", Value.of("viewer"));
+    assertFails(createPut("t", 2, "total", "1"), ErrorCode.TYPE_MISMATCH, "overflow");
+  }
+
+  @Test
+  void missingTemporaryPrivilegeIsReportedAndStopsNoOtherWrite() {
+    String adminUrl = createDatabase();
+    String name = getDatabaseName(adminUrl);
+    runSql(
+        adminUrl,
+        """
+        CREATE ROLE %1$s LOGIN PASSWORD 'secret'; GRANT CREATE ON DATABASE %1$s TO %1$s;
+        GRANT ALL ON SCHEMA public TO %1$s; REVOKE TEMPORARY ON DATABASE %1$s FROM PUBLIC
+        """
+            .formatted(name));
+    url = adminUrl.replaceFirst("//[^@]*@", "//" + name + ":secret@");
+    runSql(url, "CREATE TABLE t (id int PRIMARY KEY, plan text DEFAULT 'trial')");
+    cluster = RowCluster.createOnPostgres(1, url);
+    attachAll();
+    migrate("ALTER TABLE t ALTER plan SET DEFAULT 'basic'");
+
+    cluster.commit(createPut("t", 1, "plan", "gold"));
+    cluster.world.runFor(DETECTION_MS);
+
+    assertThat(cluster.listDatabases())
+        .anyMatch(state -> String.valueOf(state.problem()).contains("GRANT TEMPORARY"));
+    assertThatThrownBy(() -> cluster.changeSchema(new SchemaChange.AttachTable("t")))
+        .hasMessageContaining("GRANT TEMPORARY");
+    assertThat(runSql(url, "SELECT plan FROM t")).containsExactly("gold");
+    runSql(adminUrl, "GRANT TEMPORARY ON DATABASE %1$s TO %1$s".formatted(name));
+    attachAll();
+    cluster.commit(createPut("t", 2));
+    cluster.world.runFor(DETECTION_MS);
+    assertThat(readRow("t", 2)).containsEntry("plan", Value.of("basic"));
+    assertThat(cluster.listDatabases()).allMatch(state -> state.problem() == null);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "tables10-5: a literal default is recorded as PostgreSQL prints it",
+      withExceptions = AssertionError.class)
+  void recordedXmlDefaultKeepsItsDeclaration() {
+    String xml = "<?xml version=\"1.0\" encoding=\"UTF-8\"?><a/>";
+    attachTables("CREATE TABLE t (id int PRIMARY KEY, body xml DEFAULT '%s')".formatted(xml));
+
+    Catalog catalog = cluster.waitForChange(new SchemaChange.AttachTable("t"));
+
+    assertThat(catalog.getTable("t").schema().getColumn("body").defaultValue())
+        .isEqualTo(Value.of(xml));
   }
 
   private void migrate(String sql) {

@@ -372,6 +372,27 @@ class IndexSortTypeTest extends AttachedCluster {
     cluster.world.runFor(2_000);
   }
 
+  @Test
+  void finalizationRecordsNoInetDefaultThatLacksItsNetmask() {
+    startCluster(
+        "CREATE TABLE t (id int PRIMARY KEY, address inet DEFAULT '0.0.0.0', details jsonb DEFAULT '1')");
+    restartHosts(VERSION - 1);
+    attachAll();
+    restartHosts(VERSION);
+    cluster.cluster.waitFor(
+        "the upgrade ends", cluster.getService().changeCluster(new ClusterChange.Finalize()));
+    cluster.world.runFor(3_000);
+
+    assertThat(
+            cluster
+                .waitForChange(new SchemaChange.AttachTable("t"))
+                .getTable("t")
+                .schema()
+                .columns())
+        .map(column -> column.defaultValue())
+        .containsExactly(null, null, Value.of("1"));
+  }
+
   private void attachUnderEarlierVersion() {
     startCluster(BILLS);
     restartHosts(VERSION - 1);

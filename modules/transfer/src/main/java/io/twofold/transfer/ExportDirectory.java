@@ -81,6 +81,8 @@ public record ExportDirectory(Path path) {
    */
   List<SchemaChange> listCreations(Catalog catalog) throws IOException {
     List<SchemaChange> creations = new ArrayList<>();
+    Catalog source =
+        findOutcomes().map(files -> files.readSource().catalog()).orElse(Catalog.EMPTY);
     for (Path file : listFiles(SCHEMAS, SCHEMA_SUFFIX).values()) {
       TableSchema schema = readSchema(file);
       Catalog.Table existing = catalog.tables().get(schema.name());
@@ -88,15 +90,13 @@ public record ExportDirectory(Path path) {
         creations.add(new SchemaChange.CreateTable(schema));
       } else if (!existing.schema().partitionKey().equals(schema.partitionKey())
           || !existing.schema().clusteringKey().equals(schema.clusteringKey())
-          || !listComparedColumns(existing.schema(), existing.schema())
-              .containsAll(listComparedColumns(schema, existing.schema()))) {
+          || !listComparedColumns(existing.schema(), existing, source)
+              .containsAll(listComparedColumns(schema, existing, source))) {
         throw new CommandException(
             "%s: table %s already exists with a different definition"
                 .formatted(file, schema.name()));
       }
     }
-    Catalog source =
-        findOutcomes().map(files -> files.readSource().catalog()).orElse(Catalog.EMPTY);
     for (String name : listFiles(COLLECTIONS, DATA_SUFFIX).keySet()) {
       Catalog.DocumentCollection exported = source.collections().get(name);
       Catalog.DocumentCollection existing = catalog.collections().get(name);
@@ -115,12 +115,19 @@ public record ExportDirectory(Path path) {
 
   /**
    * Omits the bounds, and the defaults of the columns that {@code existing} holds as text. An
-   * attachment records those defaults only from cluster version 7 on.
+   * attachment records those defaults only from cluster version 7 on. Also omits each default that
+   * PostgreSQL computes in {@code existing} or {@code source}, whose constant may be outdated.
    */
-  private static List<Column> listComparedColumns(TableSchema schema, TableSchema existing) {
-    Set<String> opaqueNames =
-        existing.columns().stream()
-            .filter(column -> column.traits().isOpaque())
+  private static List<Column> listComparedColumns(
+      TableSchema schema, Catalog.Table existing, Catalog source) {
+    Stream<Column> computedColumns =
+        Stream.of(existing, source.tables().getOrDefault(schema.name(), existing))
+            .flatMap(table -> table.schema().columns().stream())
+            .filter(column -> column.traits().hasComputedDefault());
+    Set<String> namesWithIgnoredDefault =
+        Stream.concat(
+                computedColumns,
+                existing.schema().columns().stream().filter(column -> column.traits().isOpaque()))
             .map(Column::name)
             .collect(Collectors.toSet());
     return schema.columns().stream()
@@ -130,7 +137,9 @@ public record ExportDirectory(Path path) {
                         column.name(),
                         column.type(),
                         column.nullable(),
-                        opaqueNames.contains(column.name()) ? null : column.defaultValue(),
+                        namesWithIgnoredDefault.contains(column.name())
+                            ? null
+                            : column.defaultValue(),
                         null,
                         null,
                         column.precision(),

@@ -189,6 +189,12 @@ public final class FileImport {
     if (error.code() == ErrorCode.STALE_CHANGE) {
       return file.createError(lineNumber, error.message());
     }
+    if (error.code() == ErrorCode.ID_CONFLICT) {
+      return file.createError(
+          lineNumber,
+          error.message()
+              + ". An earlier run sent other values for this batch, for example before a column's default changed, so this import cannot resume. Import a file with only the missing records.");
+    }
     String advice = "Run the same command again to resume.";
     if (isKeyConflict(error)) {
       advice = REPLACE_ADVICE;

@@ -294,6 +294,7 @@ final class DatabaseReads {
             .collect(Collectors.toSet()));
     // An open transaction may have passed the check of its table already.
     problems.entrySet().stream()
+        .filter(entry -> !entry.getValue().isWritable())
         .filter(entry -> !entry.getValue().equals(previous.get(entry.getKey())))
         .forEach(entry -> refusePendingReads(entry.getKey(), entry.getValue().message()));
   }

@@ -239,7 +239,7 @@ final class ExternalRowStore extends ForwardingStore
     }
     Map<Integer, RowDatabase.TableProblem> problems = reads.getTableProblems();
     RowDatabase.TableProblem problem = problems.isEmpty() ? null : problems.get(tableId);
-    if (problem != null && (isWrite || !problem.isReadable())) {
+    if (problem != null && !(isWrite ? problem.isWritable() : problem.isReadable())) {
       return link.createError(problem.message());
     }
     String rejection = isWrite ? flusher.findRejection() : null;

@@ -272,6 +272,11 @@ public final class ExternalRows implements ExternalStore {
     return submit(database, () -> database.readColumns(foundingId.get(), name));
   }
 
+  /** See {@link RowDatabase#requireDryRunPrivilege}. */
+  public CompletableFuture<?> requireDryRunPrivilege(String name) {
+    return callServers(database -> database.requireDryRunPrivilege(name));
+  }
+
   /** See {@link RowDatabase#readDefinitionVersions}. */
   public CompletableFuture<Map<Integer, String>> readDefinitionVersions() {
     RowDatabase database = servers.getFirst().database();

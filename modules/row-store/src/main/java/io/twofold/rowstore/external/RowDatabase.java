@@ -57,11 +57,15 @@ public interface RowDatabase extends AutoCloseable {
   record Rows(long fence, List<Entry> entries, List<byte[]> unreadKeys) {}
 
   /**
-   * What someone else has done to a table, which therefore accepts no new writes.
+   * What someone else has done to a table, which accepts no new writes unless {@code isWritable}.
    *
    * @param isFlushable whether the table can still take the rows that are committed already
    */
-  record TableProblem(String message, boolean isReadable, boolean isFlushable) {}
+  record TableProblem(String message, boolean isReadable, boolean isFlushable, boolean isWritable) {
+    public TableProblem(String message, boolean isReadable, boolean isFlushable) {
+      this(message, isReadable, isFlushable, false);
+    }
+  }
 
   /**
    * The state of a caller's tables.
@@ -281,6 +285,9 @@ public interface RowDatabase extends AutoCloseable {
       throws DatabaseException {
     return null;
   }
+
+  /** Throws an INVALID exception if the role may make no dry runs for table {@code name}. */
+  default void requireDryRunPrivilege(String name) throws DatabaseException {}
 
   /** Returns, by table id, a text that changes with the table's definition. */
   default Map<Integer, String> readDefinitionVersions(String foundingId) throws DatabaseException {

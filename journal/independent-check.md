@@ -594,6 +594,33 @@ Two of the other five concern the data of 0.1.0 and 0.2.0. Three are general: th
 | `559c7d17` | 7,000 | 3 | A replay from within a detachment, [a probe's lease](bugs/probe-of-a-stopped-node-held-its-snapshot.md), and [a write under fast clocks](bugs/document-written-under-fast-clocks-expires-late.md) |
 | `f24a0ca8` | 4,000 | 1 | [A split that a restart stalled](bugs/restart-stalled-the-split-of-an-only-replica.md), which is fixed |
 
+## The fourth testers of 0.7.0
+
+Three testers took `1dbd3c6e`, and five more the fixes that followed. None wrote any of that code. All ran real processes on a shared machine, and no recorded history had a violation.
+
+| Tester of | Commit | Recorded and checked | Finds |
+|---|---|---|--:|
+| The core | `1dbd3c6e` | Two histories of the Java client at 52,841 and 52,301 committed writes a second, outages included: 22.8 million transactions under 29 faults. The checker caught 16 planted violations. | 0 |
+| The clients and connectors | `1dbd3c6e` | About 16,000 commits and 800 snapshots of both databases, with promotions and older states | 5 |
+| The operator's tools | `1dbd3c6e` | 14,388 transactions through an upgrade, a rollback and a finalization; the clusters, databases, backups and exports of 0.2.0 to 0.6.0; the archives of 0.5.0 and 0.6.0; the client of 0.6.0 | 4 |
+| The fixes for old images and leases | `32177894` | 4,161 transactions on both databases | 6 |
+| The fixes for PostgreSQL and sort keys | From `093f4c19` | The order of 23 types, also after an upgrade, a restore and an import | 6 |
+| The fixes for imports and the client | From `093f4c19` | Round trips of 65 types; 5,697 schema changes under faults of the network | 4 |
+| The fix for changed defaults | From `8bfd458f` | 16,824 commits beside 166 changes of a default, and 20 kills or pauses | 5 |
+| The second fixes for old images | From `8bfd458f` | 12,002 commits beside 67 changes of the members | 2 |
+
+Each group of testers found new bugs, so more remain. These are in imports, defaults and rare types of PostgreSQL, and in starts on old images or former directories.
+
+The five promises without a verdict now have one. The two on the data of 0.1.0 and 0.2.0 held, and so did that no request halts a node. `operator10-3` was a fixed fault that recurred, and the finds showed that the list of losses was incomplete.
+
+### Their seeds
+
+| Commit | New seeds | Failed | Causes |
+|---|--:|--:|---|
+| `1dbd3c6e` | 8,000 | 0 | |
+| `74f735e0`, `a253bc86` | 7,950 | 0 | The first run [exhausted the memory](bugs/seed-runner-exhausted-the-memory.md) |
+| `4da71e18` | 6,000 | 1 | [The loss of a lease's only holder](bugs/loss-of-the-only-lease-holder-needs-an-operator.md), which is open |
+
 ## The last fixes for the stores
 
 A model that wrote none of them read the changes to existing tests in `faf8b2fd`, `74f735e0`, `94028bd4`, `49f38680`, `5092afa8`, `21a1bbbb`, `737904e0`, `8e64ac3d`, `98e72f26` and `6ff10b5c`. None lost strictness.

@@ -21,4 +21,4 @@
 
 **Cost.** One query a second from the metadata shard's leader, and one inspection of each attached table on a new leader. Each write that omits a marked column takes a dry run, until the table is detached and attached again. A repeated `table create` or `table add-column` with the former default is refused as a different definition.
 
-**Open.** A write that precedes the next poll gets the former default, and so does each write to a restored or imported copy. One run on real processes showed the first, and the second after an import. A fix for the copy needs a second constant in the catalog, and was not tried.
+**Open.** A write that precedes the next poll gets the former default, and so does each write to a restored or imported copy. One run on real processes showed the first, and the second after an import. A fix for the copy needs a second constant in the catalog, and was not tried. `UnrecordedDefaultTest` has two tests of the copy that are expected to fail.

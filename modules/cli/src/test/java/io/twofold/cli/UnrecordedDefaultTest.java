@@ -1,0 +1,108 @@
+package io.twofold.cli;
+
+import static io.twofold.cli.ImportFixtures.KEY;
+import static io.twofold.cli.ImportFixtures.runImport;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
+
+import io.twofold.databases.PostgresServer;
+import io.twofold.model.Operation;
+import io.twofold.model.Result;
+import io.twofold.model.Value;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/** Constant defaults that PostgreSQL has and the catalog lacks. */
+@Timeout(120)
+@EnabledIf("io.twofold.databases.PostgresServer#isInstalled")
+class UnrecordedDefaultTest {
+  @TempDir static Path sharedDirectory;
+  private static PostgresServer server;
+  private static EmbeddedCluster cluster;
+  private static Path export;
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void exportChangedDefault() throws IOException, SQLException {
+    server = PostgresServer.start(sharedDirectory.resolve("server"));
+    cluster = PostgresCommandsTest.startEmbeddedCluster(server, sharedDirectory);
+    attachTable("t", "CREATE TABLE t (id int8 PRIMARY KEY, total int8 NOT NULL DEFAULT 1)");
+    attachTable("t", "ALTER TABLE t ALTER total SET DEFAULT 2");
+    export = ImportFixtures.exportCluster(cluster, sharedDirectory);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+    server.close();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "clients10-3: the catalog of the backup has only the former default",
+      withExceptions = MultipleFailuresError.class)
+  void restoredCopyWritesTheChangedDefault() throws IOException {
+    try (EmbeddedCluster copy =
+        ImportFixtures.restoreCluster(export.resolveSibling("backup"), directory)) {
+      assertChangedDefault(copy);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "clients10-3: the schema of the export has only the former default",
+      withExceptions = MultipleFailuresError.class)
+  void importedCopyWritesTheChangedDefault() throws IOException {
+    try (EmbeddedCluster copy = ImportFixtures.startCluster(directory)) {
+      runImport(copy, export).assertSuccess();
+
+      assertChangedDefault(copy);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "stores10-5: a literal default of over 1,024 bytes counts as computed",
+      withExceptions = MultipleFailuresError.class)
+  void nullMarkIsNotALongLiteralDefault() throws IOException, SQLException {
+    attachTable(
+        "notes",
+        "CREATE TABLE notes (id int8 PRIMARY KEY, body jsonb NOT NULL DEFAULT '\"%s\"')"
+            .formatted("a".repeat(1_100)));
+    Path file = Files.writeString(directory.resolve("rows.csv"), "id,body\n1,NULL\n");
+
+    CommandRun run = runImport(cluster, "--table", "notes", "--null=NULL", file);
+
+    assertAll(() -> run.assertFailure("line 2", "column body cannot be null"));
+  }
+
+  private static void assertChangedDefault(EmbeddedCluster copy) {
+    copy.commit("insert-default", new Operation.RowInsert("t", KEY, Map.of()));
+    Result row = copy.commit(null, new Operation.RowGet("t", KEY, false)).results().getFirst();
+
+    assertAll(() -> assertThat(((Result.Row) row).columns()).containsEntry("total", Value.of(2)));
+  }
+
+  private static void attachTable(String name, String sql) throws SQLException {
+    try (Connection connection = PostgresCommandsTest.connect(URI.create(server.getUrl()));
+        Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+    CommandRun.run("table", "attach", name, "--connect", cluster.getGrpcAddress()).assertSuccess();
+  }
+}

@@ -19,10 +19,9 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | MongoDB returns to a state from before a creation that stayed pending while MongoDB was reachable. | [`clients10-5`](bugs/pending-creation-prevented-a-replay.md) | `DeferredWritesTest.creationThatStaysPendingPreventsNoReplay` |
 | A Java client or command of 0.3.0 or earlier is used. | [Row 1.12](documented-limits.md#1-lost-data-and-wrong-answers) | None: the faults are inside those released clients |
 | A CSV file has a null mark, and an empty field in a string column. | [`operator10-4`](bugs/empty-field-beside-a-null-mark-is-no-default.md) | `DatabaseExportImportTest.emptyFieldBesideANullMarkIsTheDefaultOfAString` |
-| A null mark meets a literal default that the catalog lacks. | [`stores10-5`](bugs/null-mark-for-a-trigger-was-refused.md) | None: the import cannot tell that default from a computed one, which may take the mark |
+| A null mark meets a literal default that the catalog lacks. | [`stores10-5`](bugs/null-mark-for-a-trigger-was-refused.md) | `UnrecordedDefaultTest.nullMarkIsNotALongLiteralDefault` |
 | An export goes into another type that is held as text and cannot express its value. | [`tools10-4`](bugs/import-rounded-exported-values.md) | `ImportRoundingTest.offsetThatTheTypeWouldDropStopsTheImport` |
-| An export's type that is held as text goes into a `string` column that was created through Twofold. | [`operator10-2`](bugs/import-gave-an-attached-text-column-a-type.md) | None: an import that follows an aborted one finds the same table, and must give it the type |
-| A constant default changes in PostgreSQL, and a write follows at once or goes to a copy. | [`clients10-3`](bugs/changed-constant-default-is-ignored.md) | None that is expected to fail. `AttachedImportTest.changedDefaultIsNamedAndIsNoValueForTheNullMark` asserts only the notice |
+| A constant default changes in PostgreSQL, and a write follows at once or goes to a copy. | [`clients10-3`](bugs/changed-constant-default-is-ignored.md) | `UnrecordedDefaultTest.restoredCopyWritesTheChangedDefault` and `importedCopyWritesTheChangedDefault`. They show only the copy |
 | An `xml` column's literal default has a declaration, and its table is copied. | [`tables10-5`](bugs/recorded-inet-default-lacked-its-netmask.md) | `ChangedDefaultTest.recordedXmlDefaultKeepsItsDeclaration` |
 | A row is written whose `xml[]` has a declaration. | [`tools10-3`](bugs/flush-changed-an-xml-value.md) | `OrdinaryTypesTest.updateOfAnotherColumnKeepsTheDeclarationsInAnXmlArray` |
 | An expression replaces a MongoDB `long` past 32 bits with a result that fits 32 bits. | [Types of results](bugs/result-of-large-longs-became-an-int.md) | `MongoAttachmentTest.largeLongThatAnExpressionMakesSmallStaysALong` |

@@ -87,6 +87,8 @@ public final class ImportProtos {
         .setWatermarkMs(record.watermarkMs())
         .setMayHoldOtherData(record.mayHoldOtherData())
         .setMayHoldLaterCommits(record.mayHoldLaterCommits())
+        .setFirstCreatedId(record.firstCreatedId())
+        .addAllAbandonedTableIds(record.abandonedTableIds())
         .build();
   }
 
@@ -149,7 +151,9 @@ public final class ImportProtos {
               decodeStores(proto.getStoresList()),
               proto.getWatermarkMs(),
               proto.getMayHoldOtherData(),
-              proto.getMayHoldLaterCommits()));
+              proto.getMayHoldLaterCommits(),
+              proto.getFirstCreatedId(),
+              proto.getAbandonedTableIdsList()));
     }
     return new ImportLog(records);
   }

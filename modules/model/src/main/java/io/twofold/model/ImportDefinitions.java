@@ -1,6 +1,7 @@
 package io.twofold.model;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,15 @@ public final class ImportDefinitions {
   /** Removes the foreign keys of the stores of {@code record}. */
   public static Catalog removeDefinitions(Catalog catalog, ImportRecord record) {
     return ImportLog.applyUnderLock(catalog, unlocked -> dropForeignKeys(unlocked, record));
+  }
+
+  /** Returns the tables of {@code record} that it created, or that an aborted import did. */
+  public static List<StoreName> listCreatedTables(Catalog catalog, ImportRecord record) {
+    Set<Integer> tableIds = new HashSet<>(record.listCreatedTableIds(catalog));
+    catalog.imports().listRecords().forEach(other -> tableIds.addAll(other.abandonedTableIds()));
+    return record.stores().stream()
+        .filter(store -> tableIds.contains(store.getId(catalog)))
+        .toList();
   }
 
   /** Returns the changes that add {@code source}'s policies, paused (R84), where none exists. */

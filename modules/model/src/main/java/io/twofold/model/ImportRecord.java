@@ -14,6 +14,9 @@ import java.util.stream.Stream;
  * @param mayHoldOtherData whether release 0.4.0 began the import, which accepted stores with data
  * @param mayHoldLaterCommits whether 0.4.0 resumed it from a release that took no lock, so that
  *     clients may have changed its records
+ * @param firstCreatedId the {@link Catalog#nextId} when it took the lock, or 0 before cluster
+ *     version 7
+ * @param abandonedTableIds the tables that it created, if it is aborted
  */
 public record ImportRecord(
     long token,
@@ -22,7 +25,9 @@ public record ImportRecord(
     List<StoreName> stores,
     long watermarkMs,
     boolean mayHoldOtherData,
-    boolean mayHoldLaterCommits) {
+    boolean mayHoldLaterCommits,
+    int firstCreatedId,
+    List<Integer> abandonedTableIds) {
   /** Starts the transaction ids of an import's batches. No client may write under such an id. */
   public static final String BATCH_ID_PREFIX = "twofold-import/";
 
@@ -53,6 +58,28 @@ public record ImportRecord(
 
   public ImportRecord {
     stores = List.copyOf(stores);
+    abandonedTableIds = List.copyOf(abandonedTableIds);
+  }
+
+  /** Creates the record of an import that counts no table as created by it. */
+  public ImportRecord(
+      long token,
+      Phase phase,
+      String exportDigest,
+      List<StoreName> stores,
+      long watermarkMs,
+      boolean mayHoldOtherData,
+      boolean mayHoldLaterCommits) {
+    this(
+        token,
+        phase,
+        exportDigest,
+        stores,
+        watermarkMs,
+        mayHoldOtherData,
+        mayHoldLaterCommits,
+        0,
+        List.of());
   }
 
   public static boolean isBatchId(String id) {
@@ -83,12 +110,14 @@ public record ImportRecord(
             stores,
             watermarkMs,
             mayHoldOtherData,
-            mayHoldLaterCommits);
+            mayHoldLaterCommits,
+            firstCreatedId,
+            abandonedTableIds);
     return newPhase == Phase.ABORTED && !mayHoldOtherData ? changed.withoutExport() : changed;
   }
 
   ImportRecord withoutExport() {
-    return new ImportRecord(token, phase, "", List.of(), 0, false, false);
+    return new ImportRecord(token, phase, "", List.of(), 0, false, false, 0, abandonedTableIds);
   }
 
   public ImportRecord withAddedStores(List<StoreName> addedStores) {
@@ -99,11 +128,43 @@ public record ImportRecord(
         Stream.concat(stores.stream(), addedStores.stream()).toList(),
         watermarkMs,
         mayHoldOtherData,
-        mayHoldLaterCommits);
+        mayHoldLaterCommits,
+        firstCreatedId,
+        abandonedTableIds);
   }
 
   public ImportRecord withWatermarkMs(long newWatermarkMs) {
     return new ImportRecord(
-        token, phase, exportDigest, stores, newWatermarkMs, mayHoldOtherData, mayHoldLaterCommits);
+        token,
+        phase,
+        exportDigest,
+        stores,
+        newWatermarkMs,
+        mayHoldOtherData,
+        mayHoldLaterCommits,
+        firstCreatedId,
+        abandonedTableIds);
+  }
+
+  /** Returns the ids of the tables that were created under this import's lock. */
+  public List<Integer> listCreatedTableIds(Catalog catalog) {
+    return stores.stream()
+        .filter(store -> firstCreatedId != 0 && store.isTable() && store.existsIn(catalog))
+        .map(store -> store.getId(catalog))
+        .filter(id -> id >= firstCreatedId)
+        .toList();
+  }
+
+  public ImportRecord withAbandonedTableIds(List<Integer> tableIds) {
+    return new ImportRecord(
+        token,
+        phase,
+        exportDigest,
+        stores,
+        watermarkMs,
+        mayHoldOtherData,
+        mayHoldLaterCommits,
+        firstCreatedId,
+        tableIds);
   }
 }

@@ -154,11 +154,15 @@ public final class ImportService {
               + Instant.ofEpochMilli(begin.watermarkMs())
               + ", which is ahead of this cluster's clock");
     }
+    int clusterVersion = topology.getMetadata().state().clusterVersion();
     // Reports another import, whose records would otherwise be taken for those of clients.
-    var _ = ImportTransitions.beginImport(catalog, begin);
+    var _ = ImportTransitions.beginImport(catalog, begin, clusterVersion);
     boolean isResumed = ImportTransitions.findResumedImport(catalog, begin).isPresent();
     return (isResumed ? CompletableFuture.allOf() : requireEmptyStores(catalog, begin.stores()))
-        .thenCompose(_ -> updateCatalog(current -> ImportTransitions.beginImport(current, begin)))
+        .thenCompose(
+            _ ->
+                updateCatalog(
+                    current -> ImportTransitions.beginImport(current, begin, clusterVersion)))
         .thenCompose(
             locked ->
                 advanceImport(

@@ -86,7 +86,7 @@ final class ImportTransitions {
   }
 
   /** One import runs at a time, since the abort of one would release the ids that both have. */
-  static Catalog beginImport(Catalog catalog, ImportStep.Begin begin) {
+  static Catalog beginImport(Catalog catalog, ImportStep.Begin begin, int clusterVersion) {
     ImportRecord resumed = findResumedImport(catalog, begin).orElse(null);
     if (resumed != null) {
       return resumed.phase() == Phase.LOADING ? resumeImport(catalog, resumed, begin) : catalog;
@@ -131,7 +131,9 @@ final class ImportTransitions {
             begin.stores(),
             begin.watermarkMs(),
             false,
-            false));
+            false,
+            Feature.PRINTED_TYPES.isEnabledAt(clusterVersion) ? catalog.nextId() : 0,
+            List.of()));
   }
 
   static Catalog changePhase(Catalog catalog, long token, Phase expected, Phase next) {
@@ -156,7 +158,10 @@ final class ImportTransitions {
     ImportRecord record = getRecord(catalog, token);
     return record.phase() == Phase.LOADING
         ? putRecord(
-            ImportDefinitions.removeDefinitions(catalog, record), record.withPhase(Phase.ABORTING))
+            ImportDefinitions.removeDefinitions(catalog, record),
+            record
+                .withPhase(Phase.ABORTING)
+                .withAbandonedTableIds(record.listCreatedTableIds(catalog)))
         : changePhase(catalog, token, Phase.CHECKING, Phase.ABORTED);
   }
 
@@ -186,7 +191,9 @@ final class ImportTransitions {
       return sealed;
     }
     if (Feature.PRINTED_TYPES.isEnabledAt(clusterVersion)) {
-      sealed = SqlTraits.copyComparedTypes(source, sealed, record.stores());
+      sealed =
+          SqlTraits.copyComparedTypes(
+              source, sealed, ImportDefinitions.listCreatedTables(sealed, record));
     }
     for (SchemaChange.SetExpiry copy : ImportDefinitions.listPolicyCopies(source, sealed, record)) {
       sealed = ExpiryChanges.applyChange(sealed, copy, clock);

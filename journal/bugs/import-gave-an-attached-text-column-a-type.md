@@ -10,6 +10,8 @@
 
 **What failed.** The first fix skipped only attached tables, so a table that was created through Twofold still got the types.
 
+The second left a sentence about that in the manual (`final10-1`, found by a tester of the release).
+
 **Tests.** `AttachedImportTest.attachedTextColumnGetsNoTypeOfTheExport` and `ImportedTypesTest`.
 
 **Cost.** Two fields in an import's record. Its tables keep plain strings, as in 0.6.0, if it began before the finalization. So do those that an unfinished or aborted import left in a backup, which omits such records. Drop them before the next import.

@@ -76,7 +76,14 @@ class CrashCompatibilityTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.5.0, false", "0.5.0, true", "0.6.0, false", "0.6.0, true"})
+  @CsvSource({
+    "0.5.0, false",
+    "0.5.0, true",
+    "0.6.0, false",
+    "0.6.0, true",
+    "0.7.0, false",
+    "0.7.0, true"
+  })
   void splitClusterWithAnIndexOpensAndItsArchiveRestores(String release, boolean isRestored)
       throws IOException {
     extractArchive(Path.of("src/test/fixtures", release, "archived-cluster.zip"));
@@ -144,7 +151,8 @@ class CrashCompatibilityTest {
     "0.3.0, deferred",
     "0.4.0, deferred",
     "0.5.0, deferred",
-    "0.6.0, deferred"
+    "0.6.0, deferred",
+    "0.7.0, deferred"
   })
   @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
   void clusterOnMongodbMigratesFromEitherWriteMode(String release, String mode) throws IOException {

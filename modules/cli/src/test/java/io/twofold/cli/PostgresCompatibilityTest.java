@@ -35,7 +35,8 @@ import org.junit.jupiter.params.provider.FieldSource;
 @Timeout(180)
 @EnabledIf("io.twofold.databases.PostgresServer#isInstalled")
 class PostgresCompatibilityTest {
-  static final List<String> RELEASES = List.of("0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0");
+  static final List<String> RELEASES =
+      List.of("0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0");
   private static final int BACKED_UP_COUNT = 16;
   private static final int COMMITTED_COUNT = 24;
   private static final int TRANSACTION_COUNT = 32;

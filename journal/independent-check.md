@@ -609,6 +609,13 @@ Three testers took `1dbd3c6e`, and five more the fixes that followed. None wrote
 | The fix for changed defaults | From `8bfd458f` | 16,824 commits beside 166 changes of a default, and 20 kills or pauses | 5 |
 | The second fixes for old images | From `8bfd458f` | 12,002 commits beside 67 changes of the members | 2 |
 
+A ninth tester took the release's code, `8cf21139`, and found one outdated sentence. Its histories had no violation, and its checkers caught all 42 planted ones.
+
+| Stores | Transactions | Faults |
+|---|---|---|
+| Built in | 11.5 million, at 47,603 committed writes a second over 184 s, outages included | 14, and a kill of all nodes |
+| PostgreSQL with MongoDB | 35,362 in four runs at low rates, beside 39 changes of a default | 31 |
+
 Each group of testers found new bugs, so more remain. These are in imports, defaults and rare types of PostgreSQL, and in starts on old images or former directories.
 
 The five promises without a verdict now have one. The two on the data of 0.1.0 and 0.2.0 held, and so did that no request halts a node. `operator10-3` was a fixed fault that recurred, and the finds showed that the list of losses was incomplete.
@@ -620,6 +627,7 @@ The five promises without a verdict now have one. The two on the data of 0.1.0 a
 | `1dbd3c6e` | 8,000 | 0 | |
 | `74f735e0`, `a253bc86` | 7,950 | 0 | The first run [exhausted the memory](bugs/seed-runner-exhausted-the-memory.md) |
 | `4da71e18` | 6,000 | 1 | [The loss of a lease's only holder](bugs/loss-of-the-only-lease-holder-needs-an-operator.md), which is open |
+| `8cf21139` | 3,000 | 1 | [Deadlock probes that multiplied](bugs/deadlock-probes-multiplied.md), which is open. Eight more shared its exhausted heap, and pass alone. |
 
 ## The last fixes for the stores
 

@@ -25,3 +25,5 @@ has one JVM for each five cores instead of ten. With four JVMs on four cores of 
 
 `CheckinAllocationTest` failed on two cores of a busy machine, at 0.6.0 too: some 2,000 to 5,000 of its 400,000 check-ins passed their timeout. A slower warm-up did not help.
 With 800 or 200 in flight none failed, but the nodes allocated 14.5 and 17 KB for each, against a limit of 12 KiB that assumes large batches. So it keeps its load and limit, and is skipped below eight cores. On eight it took 21 s.
+
+It was the only failure of `.ci/run` at `1dbd3c6e` on two cores without root, which took 81 minutes.

@@ -54,3 +54,6 @@ Unproved suspicions about 0.6.0 and its fixes, and what became of each.
 | An `ALTER TABLE` waited about 70 s beside an open snapshot | Not examined |
 | A dry run's copy of a `nextval` default could block the drop of its sequence | Not examined |
 | An export of 0.6.0 meets a table whose literal default the finalization has recorded | Not examined |
+| Two backups failed beside index changes and `SET DEFAULT`, one on a catalog version and one on a lock timeout | Not examined: it was seen in one run |
+| `add-index` waits for a table that a new enum label has stopped | Not examined. In another run it ended after `table attach`. |
+| The report of a missing `TEMPORARY` can hide a stopped table in `status` | Not examined |

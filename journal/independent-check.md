@@ -627,7 +627,7 @@ The five promises without a verdict now have one. The two on the data of 0.1.0 a
 | `1dbd3c6e` | 8,000 | 0 | |
 | `74f735e0`, `a253bc86` | 7,950 | 0 | The first run [exhausted the memory](bugs/seed-runner-exhausted-the-memory.md) |
 | `4da71e18` | 6,000 | 1 | [The loss of a lease's only holder](bugs/loss-of-the-only-lease-holder-needs-an-operator.md), which is open |
-| `8cf21139` | 3,000 | 1 | [Deadlock probes that multiplied](bugs/deadlock-probes-multiplied.md), which is open. Eight more shared its exhausted heap, and pass alone. |
+| `8cf21139` | The first 6,000 | 2 | [Deadlock probes that multiplied](bugs/deadlock-probes-multiplied.md) and [a delayed lease](bugs/lease-was-delayed-after-a-recovery.md), which are open. Eight more shared the heap that the first exhausted, and pass alone. |
 
 ## The last fixes for the stores
 

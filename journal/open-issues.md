@@ -42,6 +42,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | The role has lost USAGE on PL/pgSQL, and a default has user code. | [`stores10-4`](bugs/planning-of-a-default-needs-plpgsql.md) | `UserCodeTest.defaultWithUserCodeIsComputedWithoutUsageOfPlpgsql` |
 | The only holder of a lease's new generation is lost. | [Seed 800004823](bugs/loss-of-the-only-lease-holder-needs-an-operator.md) | `NodeLeaseTest.survivorAcquiresAfterTheOnlyHolderOfAGenerationIsExpelled` |
 | New bounds exclude a former default, or a changed default needs a tablespace's privilege. | [A lead](leads/postgresql.md), [`tables10-1`](bugs/changed-default-needed-an-unreported-privilege.md) | None has been written: the first was seen once, and the second found by reading |
+| A database fails briefly after a reboot and a recovery. | [Seed 810004461](bugs/lease-was-delayed-after-a-recovery.md) | None has been written. That seed shows it |
 | A replay meets a rejected row of a table that is being detached, one that a split has moved, or too many for its memory, or a rule that stops a table's writes. | [`tables7-3`](bugs/replay-stopped-on-a-rejected-row.md) | `RejectedFlushTest.rowThatAPromotedStandbyRejectsDuringADetachmentHoldsBackOnlyItsTable`. It shows only the detachment |
 | Deadlock probes outnumber the remembered visits. | [Seed 810001723](bugs/deadlock-probes-multiplied.md) | None has been written. That seed shows it |
 | Thousands of index lookups a second run on a hundred shards. | [Indexes](indexes.md#the-fan-out) | None: the simulator does not model CPU time, and on real processes the result depends on the machine |

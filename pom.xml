@@ -4,7 +4,7 @@
 
   <groupId>io.twofold</groupId>
   <artifactId>twofold-parent</artifactId>
-  <version>0.7.0</version>
+  <version>0.8.0</version>
   <packaging>pom</packaging>
   <name>Twofold</name>
   <description>Strictly serializable transactions across a row store and a document store.</description>

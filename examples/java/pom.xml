@@ -22,7 +22,7 @@
     <dependency>
       <groupId>io.twofold</groupId>
       <artifactId>twofold-client</artifactId>
-      <version>0.7.0</version>
+      <version>0.8.0</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

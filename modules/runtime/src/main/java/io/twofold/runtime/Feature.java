@@ -103,7 +103,28 @@ public enum Feature {
   DOCUMENT_ORDERING_LOCKS(7),
 
   /** An attachment makes constraints pending until the data has been checked again. */
-  CONSTRAINT_REVALIDATION(7);
+  CONSTRAINT_REVALIDATION(7),
+
+  // Cohorts.
+
+  // Participants.
+
+  // Clients and gateways.
+
+  // Leadership.
+
+  // Storage.
+
+  // The cold tier and the export.
+
+  // Restarts and membership.
+
+  // Imports and external databases.
+
+  // Outcomes.
+
+  /** A coordinator shard stores many outcomes in one record. */
+  OUTCOME_BLOCKS(8);
 
   private final int version;
 

@@ -89,7 +89,7 @@ final class OneShotTransaction extends Transaction {
   /** Refuses an idle transaction whose deadline has passed, and returns whether it has ended. */
   boolean endIfTimedOut() {
     if (!hasEnded() && coordinator.loop.nowMs() >= getDeadlineMs()) {
-      endWithoutOutcome(coordinator.timeoutRefusal);
+      endWithoutOutcome(coordinator.starter.timeoutRefusal);
     }
     return hasEnded();
   }

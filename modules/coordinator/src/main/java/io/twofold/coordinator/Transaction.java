@@ -241,7 +241,7 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
         && step.number() == earlierStep.number()) {
       call.reply(Coordinator.NOT_LEADER);
     } else {
-      coordinator.handle(call);
+      coordinator.callHandler.handleCall(call);
     }
   }
 
@@ -359,7 +359,7 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     }
     discardAttempt();
     end();
-    coordinator.replyExpired(key, this::finishCall);
+    coordinator.callHandler.replyExpired(key, this::finishCall);
     return true;
   }
 

@@ -1,33 +1,23 @@
 package io.twofold.coordinator;
 
-import static io.twofold.coordinator.Enlistments.AWAITED;
 import static io.twofold.coordinator.Enlistments.NOT_FOUND;
-import static io.twofold.coordinator.Enlistments.NO_PART;
 import static io.twofold.coordinator.Enlistments.POSTPONED;
 import static io.twofold.coordinator.Enlistments.READ;
 import static io.twofold.coordinator.Enlistments.WITHHOLDING;
 import static io.twofold.coordinator.Enlistments.WRITTEN;
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.coordinator.admission.CreditGate;
-import io.twofold.coordinator.admission.CreditWindow;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
-import io.twofold.replication.ShardRouter.Availability;
-import io.twofold.runtime.ByteSlice;
-import io.twofold.runtime.Feature;
 import io.twofold.runtime.Invariants;
-import io.twofold.runtime.Message;
 import io.twofold.transaction.AttemptRef;
 import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.LockToken;
 import io.twofold.transaction.MemberRejections;
-import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantRequest.Mode;
 import io.twofold.transaction.ParticipantResponse;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,15 +30,11 @@ import org.jspecify.annotations.Nullable;
  * Once all have answered, every participant that the attempt has read from confirms its locks (R12,
  * R13), and only then does the step end. Each of these two exchanges is a round.
  */
-public final class Attempt implements AttemptRef, CreditGate.Waiter {
-  private static final byte[] NO_COMMANDS = {0};
-
+public final class Attempt implements AttemptRef {
   private enum Phase {
     IDLE,
-    /** The step takes no lock until each shard that it needs has a leader. */
-    AWAITING_LEADERS,
-    /** The first step takes no lock until each of those shards has credit. */
-    AWAITING_CREDIT,
+    /** See {@link StepAdmission}. */
+    AWAITING_ADMISSION,
     EXECUTING,
     CONFIRMING,
     /** The step has run, and its result awaits the confirmation of the coordinator's term. */
@@ -59,41 +45,26 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
 
   final Transaction transaction;
   final Enlistments participants = new Enlistments();
+  private final Rounds rounds;
   private final Coordinator coordinator;
   private final long sequence;
 
   private Phase phase = Phase.IDLE;
   private Work work = Work.NONE;
   private long deadlineMs;
-  private long originTimeMs;
   private long catalogVersion;
   private long participantStamp;
-  private int requestNumber;
   private int stepCount;
-  private int awaitedCount;
-
-  /** The shard whose credit the attempt awaits, or has last awaited. */
-  private int creditShardCode = CreditGate.ADMITTED;
 
   private int endedHoldCountAtConfirm;
   private boolean isLastStep;
   private boolean isStepConfirmed;
   private boolean isPreparing;
 
-  /** The Unix time at which the latest step was first sent. */
-  private long stepStartTimeMs;
+  private long decisionStartMs;
 
-  /** The loop's time at {@link #stepStartTimeMs}. */
-  private long stepStartLoopTimeMs;
-
-  /** The loop's time by which a replaced attempt was ordered in lock queues. */
-  private long inheritedQueueTimeMs = Long.MAX_VALUE;
-
-  /** When its wait for credit, its latest round or its decision began. */
-  private long stageStartMs;
-
+  private @Nullable StepAdmission admission;
   private @Nullable TracedCalls tracedCalls;
-  private @Nullable RoundMonitor roundMonitor;
   private @Nullable StepResults results;
   private @Nullable TermConfirmation termConfirmation;
   private @Nullable TransactionError rejection;
@@ -111,6 +82,7 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
     this.transaction = transaction;
     this.coordinator = transaction.coordinator;
     this.sequence = sequence;
+    this.rounds = new Rounds(this, coordinator, participants);
   }
 
   @Override
@@ -151,31 +123,13 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
     this.work = work;
     this.isLastStep = isLastStep;
     this.catalogVersion = Math.max(catalogVersion, work.catalogVersion());
-    phase = Phase.AWAITING_LEADERS;
-    stageStartMs = coordinator.loop.nowMs();
-    executeIfReady();
-  }
-
-  @Override
-  public long getOriginTimeMs() {
-    return originTimeMs;
-  }
-
-  @Override
-  public void onCreditAvailable() {
-    if (!refuseIfTooLateToStart()) {
-      phase = Phase.AWAITING_LEADERS;
-      executeIfReady();
+    if (StepAdmission.isReady(coordinator, work)) {
+      execute();
+    } else {
+      phase = Phase.AWAITING_ADMISSION;
+      admission = new StepAdmission(this, work, getRequestNumber() == 0);
+      admission.executeIfReady();
     }
-  }
-
-  /** With a tenth of its time left, a step would take a credit and probably time out. */
-  private boolean refuseIfTooLateToStart() {
-    if (coordinator.loop.nowMs() < deadlineMs - (deadlineMs - stageStartMs) / 10) {
-      return false;
-    }
-    transaction.onRefused(coordinator.credits.createTimeoutError(creditShardCode));
-    return true;
   }
 
   /**
@@ -183,24 +137,20 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
    * replaced}, which has sent a step.
    */
   void inheritQueuePosition(Attempt replaced, int offsetMs) {
-    inheritedQueueTimeMs = replaced.getQueueTimeMs() + offsetMs;
-  }
-
-  private long getQueueTimeMs() {
-    return Math.min(inheritedQueueTimeMs, stepStartLoopTimeMs);
+    rounds.inheritQueuePosition(replaced.rounds, offsetMs);
   }
 
   void onResponse(ParticipantResponse response) {
     switch (response) {
       case ParticipantResponse.Executed executed -> {
-        int index = markAnswered(executed.participantCode(), executed.requestNumber());
+        int index = rounds.markAnswered(executed.participantCode(), executed.requestNumber());
         if (index != NOT_FOUND) {
           onExecuted(index, executed);
           advanceIfAnswered();
         }
       }
       case ParticipantResponse.Confirmed confirmed -> {
-        int index = markAnswered(confirmed.participant().code(), confirmed.requestNumber());
+        int index = rounds.markAnswered(confirmed.participant().code(), confirmed.requestNumber());
         if (index != NOT_FOUND) {
           if (participants.hasFlag(index, WITHHOLDING)) {
             participants.setFlag(index, WITHHOLDING, false);
@@ -210,7 +160,8 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
         }
       }
       case ParticipantResponse.Refused refused -> {
-        if (markAnswered(refused.participant().code(), refused.requestNumber()) != NOT_FOUND) {
+        if (rounds.markAnswered(refused.participant().code(), refused.requestNumber())
+            != NOT_FOUND) {
           if (refused.isCongested()) {
             coordinator
                 .credits
@@ -222,16 +173,10 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
           }
         }
       }
-      case ParticipantResponse.Waiting waiting -> {
-        int index = participants.findIndex(waiting.participant().code());
-        if (waiting.requestNumber() == requestNumber && index != NOT_FOUND) {
-          getWindow(index)
-              .recordLockWait(participants.getSendSequence(index), coordinator.loop.nowMs());
-        }
-      }
+      case ParticipantResponse.Waiting waiting -> rounds.recordLockWait(waiting);
       case ParticipantResponse.Confirming confirming -> {
         if (phase == Phase.EXECUTING
-            && confirming.requestNumber() == requestNumber
+            && confirming.requestNumber() == getRequestNumber()
             && termConfirmation == null) {
           termConfirmation = new TermConfirmation(coordinator, confirming.lockToken());
         }
@@ -251,14 +196,11 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
   }
 
   void onTick() {
-    if (phase == Phase.AWAITING_LEADERS) {
-      executeIfReady();
-    } else if (phase == Phase.AWAITING_CREDIT) {
-      if (checkLeaders()) {
-        refuseIfTooLateToStart();
-      }
-    } else if (awaitedCount > 0) {
-      checkRound();
+    if (admission != null) {
+      admission.onTick();
+    } else if (rounds.getAwaitedCount() > 0) {
+      long resultBytes = results == null ? 0 : results.getReservedBytes();
+      rounds.checkRound(phase == Phase.EXECUTING ? work.parts().length : resultBytes);
     }
   }
 
@@ -270,7 +212,7 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
    * transaction that overwrote it, which would have to follow this one.
    */
   boolean reconfirmAfterCut() {
-    if (requestNumber == 1
+    if (getRequestNumber() == 1
         || endedHoldCountAtConfirm == coordinator.decisionGate.getEndedHoldCount()
         || participants.getVoteCount() == 0
         || !hasUnconfirmedRead()) {
@@ -286,54 +228,46 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
         phase == Phase.IDLE && isLastStep && rejection == null,
         "only a fully voted attempt commits");
     phase = Phase.ENDED;
-    stageStartMs = coordinator.loop.nowMs();
+    decisionStartMs = coordinator.loop.nowMs();
   }
 
   /** Releases the locks of the participants that the durable commit record does not list. */
   void onCommitted() {
     if (isPreparing) {
-      recordStage(StageTimers.Stage.DECISION);
+      long durationMs = coordinator.loop.nowMs() - decisionStartMs;
+      coordinator.stageTimers.recordIfSampled(sequence, StageTimers.Stage.DECISION, durationMs);
       if (tracedCalls != null) {
-        tracedCalls.recordStage(
-            "decision", attempt().getCoordinator(), coordinator.loop.nowMs() - stageStartMs);
+        tracedCalls.recordStage("decision", getCoordinator(), durationMs);
       }
     }
-    if (participants.getVoteCount() < participants.count()) {
-      for (int index = 0; index < participants.count(); index++) {
-        if (!participants.hasVoted(index)) {
-          send(index, new ParticipantRequest.Release(attempt(), participants.getLockToken(index)));
-        }
-      }
-    }
+    rounds.sendReleases();
     close();
   }
 
   /** Ends the attempt without effect, unless it has ended already. */
   void abort() {
-    if (phase == Phase.AWAITING_CREDIT) {
-      coordinator.credits.removeWaiter(this, creditShardCode);
+    if (admission != null) {
+      admission.cancel();
+      admission = null;
     }
     if (phase != Phase.ENDED) {
       phase = Phase.ENDED;
-      for (int index = 0; index < participants.count(); index++) {
-        stopAwaiting(index);
-        send(index, new ParticipantRequest.Abort(attempt()));
-      }
+      rounds.sendAborts();
     }
     close();
   }
 
   int preloadFields() {
-    return awaitedCount + participants.count() + (results == null ? 0 : 1);
+    return rounds.getAwaitedCount() + participants.count() + (results == null ? 0 : 1);
   }
 
   /** Reads what a decision needs if one more answer may cause it, for {@link AttemptPreloader}. */
   int preloadDecision() {
-    return awaitedCount == 1 ? transaction.preloadDecision() + work.groupKey() : 0;
+    return rounds.getAwaitedCount() == 1 ? transaction.preloadDecision() + work.groupKey() : 0;
   }
 
   boolean isAwaitingParticipants() {
-    return phase == Phase.AWAITING_LEADERS || phase == Phase.AWAITING_CREDIT;
+    return phase == Phase.AWAITING_ADMISSION;
   }
 
   /** Returns whether a step is sent and unanswered. In no other phase can it wait for a lock. */
@@ -347,7 +281,7 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
   }
 
   int getRequestNumber() {
-    return requestNumber;
+    return rounds.getRequestNumber();
   }
 
   int getStepCount() {
@@ -400,65 +334,24 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
     }
   }
 
-  /** Returns whether each shard of the step has a leader, and refuses the step if one cannot. */
-  private boolean checkLeaders() {
-    boolean areAllAvailable = true;
-    for (PartCursor part = new PartCursor(work); part.advance(); ) {
-      Availability availability = coordinator.links.getAvailability(part.shardCode());
-      if (availability != Availability.AVAILABLE) {
-        if (availability == Availability.UNAVAILABLE
-            || coordinator.loop.nowMs() >= getShardDeadlineMs(part.shardCode())) {
-          transaction.onRefused(RoundMonitor.describeMissingLeader(part.shardCode()));
-          return false;
-        }
-        areAllAvailable = false;
-      }
-    }
-    return areAllAvailable;
-  }
-
-  private void executeIfReady() {
-    boolean areAllReady = true;
-    int partCount = 0;
-    for (PartCursor part = new PartCursor(work); part.advance(); partCount++) {
-      areAllReady &=
-          coordinator.links.getAvailability(part.shardCode()) == Availability.AVAILABLE
-              && coordinator.credits.getWindow(part.shardCode()).hasCredit(part.writes());
-    }
-    if (!areAllReady && !checkLeaders()) {
-      return;
-    }
-    if (!areAllReady && requestNumber == 0 && enqueueUnlessAdmitted()) {
-      phase = Phase.AWAITING_CREDIT;
-    } else {
-      enlistParticipants(partCount);
-      isStepConfirmed = false;
-      stepStartTimeMs = coordinator.getWallClockMs();
-      stepStartLoopTimeMs = coordinator.loop.nowMs();
-      if (tracedCalls != null && partCount > 0) {
-        tracedCalls.recordAdmission(attempt().getCoordinator(), stepStartLoopTimeMs);
-      }
-      startRound(Phase.EXECUTING);
-    }
-  }
-
-  /** Returns whether the attempt has joined the queue of a participant that has no credit. */
-  private boolean enqueueUnlessAdmitted() {
-    originTimeMs = transaction.computeOriginTimeMs();
-    creditShardCode = coordinator.credits.admitOrEnqueue(this, work);
-    return creditShardCode != CreditGate.ADMITTED;
-  }
-
-  private void enlistParticipants(int partCount) {
-    participants.enlistParts(work, partCount);
+  /** Sends the running step, which is admitted. */
+  void execute() {
+    admission = null;
+    long nowMs = coordinator.loop.nowMs();
+    participants.enlistParts(work);
     if (isLastStep && participants.hasFlagOnAny(WRITTEN)) {
       isPreparing = true;
       coordinator.preparedGauge.add(1);
-      if (StageTimers.isSampled(sequence)) {
-        stageStartMs = requireNonNull(transaction.activeCall).getArrivalTimeMs();
-        recordStage(StageTimers.Stage.ADMISSION);
-      }
+      long arrivalTimeMs = requireNonNull(transaction.activeCall).getArrivalTimeMs();
+      coordinator.stageTimers.recordIfSampled(
+          sequence, StageTimers.Stage.ADMISSION, nowMs - arrivalTimeMs);
     }
+    isStepConfirmed = false;
+    rounds.startStep();
+    if (tracedCalls != null && !work.isEmpty()) {
+      tracedCalls.recordAdmission(getCoordinator(), nowMs);
+    }
+    startRound(Phase.EXECUTING);
   }
 
   private void startRound(Phase roundPhase) {
@@ -469,97 +362,27 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
         getOrStartTermConfirmation();
       }
     }
-    requestNumber++;
-    stageStartMs = coordinator.loop.nowMs();
-    roundMonitor = null;
-    boolean locksInOrder = requestNumber == 1 && transaction.locksInOrder();
-    for (int index = 0; index < participants.count(); index++) {
-      if (locksInOrder && !transaction.isLockedFirst(participants.getShardCode(index))) {
-        participants.setFlag(index, POSTPONED, true);
-      } else if (takesPartInRound(index)) {
-        sendRequest(index);
-      }
-    }
+    rounds.startRound();
     advanceIfAnswered();
   }
 
-  private void sendPostponedRequests() {
-    stageStartMs = coordinator.loop.nowMs();
-    roundMonitor = null;
-    for (int index = 0; index < participants.count(); index++) {
-      if (participants.hasFlag(index, POSTPONED)) {
-        participants.setFlag(index, POSTPONED, false);
-        sendRequest(index);
-      }
-    }
-  }
-
-  private void sendRequest(int index) {
-    participants.setFlag(index, AWAITED, true);
-    awaitedCount++;
-    participants.setSendSequence(index, getWindow(index).recordRequest(coordinator.loop.nowMs()));
-    send(index, createRequest(index));
-  }
-
-  private boolean takesPartInRound(int index) {
-    return phase == Phase.CONFIRMING
-        ? participants.hasFlag(index, READ | WITHHOLDING)
-        : participants.getPartOffset(index) != NO_PART || getMode(index) == Mode.PREPARE;
-  }
-
-  /** Returns a message that is valid until the next call. */
-  private Message createRequest(int index) {
-    long lockToken = participants.getLockToken(index);
-    if (phase == Phase.CONFIRMING) {
-      boolean fetchesResults = participants.hasFlag(index, WITHHOLDING) && rejection == null;
-      return new ParticipantRequest.Confirm(attempt(), requestNumber, lockToken, fetchesResults);
-    }
-    int partOffset = participants.getPartOffset(index);
-    long shardDeadlineMs = getShardDeadlineMs(participants.getShardCode(index));
-    ByteSlice view = new ByteSlice();
-    return coordinator
-        .links
-        .execute
-        .set(
-            this,
-            requestNumber,
-            lockToken,
-            getMode(index),
-            transaction.startTimeMs,
-            stepStartTimeMs,
-            catalogVersion,
-            (int) Math.max(1, shardDeadlineMs - coordinator.loop.nowMs()),
-            transaction.isPreemptible(),
-            transaction.isCommitting(),
-            partOffset == NO_PART
-                ? view.wrap(NO_COMMANDS)
-                : PartCursor.wrapCommands(work, partOffset, view))
-        .setSendTime(coordinator.loop.nowMs())
-        .setEarlierWaitMs((int) (stepStartLoopTimeMs - getQueueTimeMs()))
-        .setWaitReported(getWindow(index).needsWaitReport(participants.getSendSequence(index)))
-        .setGroup(transaction.isGroupRunning())
-        .setOtherVoters(listOtherVoters(index));
-  }
-
-  private List<ShardId> listOtherVoters(int index) {
-    if (getMode(index) != Mode.PREPARE
-        || !Feature.SHARD_COMPARISONS.isEnabledAt(coordinator.loop.getClusterVersion())) {
-      return List.of();
-    }
-    List<ShardId> voters = new ArrayList<>(participants.count() - 1);
-    for (int other = 0; other < participants.count(); other++) {
-      if (other != index && participants.hasFlag(other, WRITTEN)) {
-        voters.add(ShardId.fromCode(participants.getShardCode(other)));
-      }
-    }
-    return voters;
-  }
-
-  private long getShardDeadlineMs(int shardCode) {
+  long getShardDeadlineMs(int shardCode) {
     return transaction.getShardDeadlineMs(shardCode, deadlineMs);
   }
 
-  private Mode getMode(int index) {
+  Work getWork() {
+    return work;
+  }
+
+  long getCatalogVersion() {
+    return catalogVersion;
+  }
+
+  boolean isRejected() {
+    return rejection != null;
+  }
+
+  Mode getMode(int index) {
     if (isLastStep && participants.hasFlag(index, WRITTEN)) {
       return Mode.PREPARE;
     }
@@ -576,17 +399,15 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
     if (!executed.uncomparedShards().isEmpty()) {
       addUncomparedShards(executed);
     }
+    boolean isVote = executed.voteTokenView().length() > 0;
+    long durationMs = coordinator.loop.nowMs() - rounds.getSentAtMs();
     if (tracedCalls != null) {
-      tracedCalls.recordResponse(
-          executed.participant(),
-          executed.voteTokenView().length() > 0,
-          coordinator.loop.nowMs() - stageStartMs);
+      tracedCalls.recordResponse(executed.participant(), isVote, durationMs);
     }
-    if (executed.voteTokenView().length() > 0) {
+    if (isVote) {
       participants.addVote(index, executed.voteTokenView());
-      if (StageTimers.isSampled(sequence)) {
-        recordStage(StageTimers.getVoteStage(executed.participant()));
-      }
+      coordinator.stageTimers.recordIfSampled(
+          sequence, StageTimers.getVoteStage(executed.participant()), durationMs);
     }
     if (executed.deferredBytes() > 0 || CommandResults.countBytes(executed.results()) > 0) {
       if (results == null) {
@@ -656,12 +477,12 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
   }
 
   private void advanceIfAnswered() {
-    if (awaitedCount > 0
+    if (rounds.getAwaitedCount() > 0
         || (reportersByUncomparedShard != null && refuseIfUncompared(reportersByUncomparedShard))) {
       return;
     }
     if (participants.hasFlagOnAny(POSTPONED)) {
-      sendPostponedRequests();
+      rounds.sendPostponedRequests();
       return;
     }
     // No client sees a rejection that may rest on another member's write.
@@ -742,64 +563,7 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
     }
   }
 
-  /** Refuses a round that cannot end in time, and resends the requests that are due. */
-  private void checkRound() {
-    if (roundMonitor == null) {
-      long resultBytes = results == null ? 0 : results.getReservedBytes();
-      long byteCount = phase == Phase.EXECUTING ? work.parts().length : resultBytes;
-      roundMonitor = new RoundMonitor(coordinator.links, participants, stageStartMs, byteCount);
-    }
-    RoundMonitor.Failure failure = roundMonitor.findFailure(this::getShardDeadlineMs);
-    if (failure == null) {
-      roundMonitor.resendIfDue(this::createRequest, this::isQueued);
-    } else if (failure.isTimeout()) {
-      transaction.onTimedOut(ShardId.fromCode(failure.shardCode()), failure.error());
-    } else {
-      transaction.onRefused(failure.error());
-    }
-  }
-
-  private boolean isQueued(int index) {
-    return getWindow(index).isQueued(participants.getSendSequence(index));
-  }
-
-  private CreditWindow getWindow(int index) {
-    return coordinator.credits.getWindow(participants.getShardCode(index));
-  }
-
-  /** Returns the index of a participant whose answer was awaited, or else {@code NOT_FOUND}. */
-  private int markAnswered(int shardCode, int answeredRequestNumber) {
-    int index =
-        answeredRequestNumber == requestNumber ? participants.findIndex(shardCode) : NOT_FOUND;
-    if (index == NOT_FOUND || !stopAwaiting(index)) {
-      return NOT_FOUND;
-    }
-    getWindow(index).recordReply(participants.getSendSequence(index), coordinator.loop.nowMs());
-    return index;
-  }
-
-  /** Returns whether the participant was awaited. */
-  private boolean stopAwaiting(int index) {
-    if (!participants.hasFlag(index, AWAITED)) {
-      return false;
-    }
-    participants.setFlag(index, AWAITED, false);
-    awaitedCount--;
-    getWindow(index).stopAwaiting();
-    return true;
-  }
-
-  private void send(int index, Message request) {
-    coordinator.links.send(participants.getShardCode(index), request);
-  }
-
   private void refuse(ErrorCode code, String message) {
     transaction.onRefused(new TransactionError(code, message));
-  }
-
-  private void recordStage(StageTimers.Stage stage) {
-    if (StageTimers.isSampled(sequence)) {
-      coordinator.stageTimers.record(stage, coordinator.loop.nowMs() - stageStartMs);
-    }
   }
 }

@@ -59,12 +59,11 @@ public final class Enlistments {
     return count;
   }
 
-  /**
-   * Gives each of {@code partCount} participants its part of a step, and adds those that are new.
-   */
-  void enlistParts(Work work, int partCount) {
+  /** Gives each participant its part of a step, and adds those that are new. */
+  void enlistParts(Work work) {
     boolean isFirstStep = count == 0;
     if (isFirstStep) {
+      int partCount = PartCursor.countParts(work);
       bytes = new byte[partCount * (ENTRY_BYTES + SHORT_TOKEN_BYTES) + LONG_TOKEN_BYTES];
     }
     for (int index = 0; index < count; index++) {

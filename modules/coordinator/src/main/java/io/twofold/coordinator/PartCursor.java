@@ -26,6 +26,14 @@ public final class PartCursor {
     return view.wrap(work.parts(), offset, length);
   }
 
+  public static int countParts(Work work) {
+    int count = 0;
+    for (PartCursor part = new PartCursor(work); part.advance(); ) {
+      count++;
+    }
+    return count;
+  }
+
   /** Returns the size of the commands without their framing. */
   static long countCommandBytes(Work work) {
     long byteCount = 0;

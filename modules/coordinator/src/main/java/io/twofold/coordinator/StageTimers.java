@@ -46,7 +46,7 @@ final class StageTimers {
     }
   }
 
-  static boolean isSampled(long attemptSequence) {
+  private static boolean isSampled(long attemptSequence) {
     return attemptSequence % SAMPLE_INTERVAL == 1;
   }
 
@@ -54,7 +54,9 @@ final class StageTimers {
     return participant.role() == Role.ROW ? Stage.ROW_VOTE : Stage.DOCUMENT_VOTE;
   }
 
-  void record(Stage stage, long durationMs) {
-    requireNonNull(timers.get(stage)).record(durationMs, TimeUnit.MILLISECONDS);
+  void recordIfSampled(long attemptSequence, Stage stage, long durationMs) {
+    if (isSampled(attemptSequence)) {
+      requireNonNull(timers.get(stage)).record(durationMs, TimeUnit.MILLISECONDS);
+    }
   }
 }

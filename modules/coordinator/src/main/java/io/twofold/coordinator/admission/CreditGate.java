@@ -114,7 +114,7 @@ public final class CreditGate {
       if (!state.window.hasCredit(part.writes())) {
         state.queue.add(waiter, part.writes());
         backlogCount += state.queue.size() <= state.maxBacklogCount ? 1 : 0;
-        enqueueCount += Math.max(1, countParticipants(work) / PARTICIPANTS_PER_MOVE);
+        enqueueCount += Math.max(1, PartCursor.countParts(work) / PARTICIPANTS_PER_MOVE);
         return part.shardCode();
       }
     }
@@ -172,14 +172,6 @@ public final class CreditGate {
       resumeWaiters(shardCode, MAX_MOVES_PER_ANSWER);
       moveDebt += Math.max(0, enqueueCount - allowedCount);
     }
-  }
-
-  private static int countParticipants(Work work) {
-    int count = 0;
-    for (PartCursor part = new PartCursor(work); part.advance(); ) {
-      count++;
-    }
-    return count;
   }
 
   private void resumeWaiters(int shardCode, int maxMoveCount) {

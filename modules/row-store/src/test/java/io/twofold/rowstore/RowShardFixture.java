@@ -21,6 +21,8 @@ import io.twofold.replication.ShardRouter;
 import io.twofold.replication.TransientLog;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.PeerIdentity;
@@ -32,7 +34,9 @@ import io.twofold.simulation.store.SimulatedStore;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.Command;
 import io.twofold.transaction.CommitAcknowledger;
+import io.twofold.transaction.ExecuteBatch;
 import io.twofold.transaction.LockToken;
+import io.twofold.transaction.OtherVoters;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantRequest.Mode;
 import io.twofold.transaction.ParticipantResponse;
@@ -56,6 +60,7 @@ final class RowShardFixture implements ShardRouter {
   final SimulatedWorld world = new SimulatedWorld(1);
   final NavigableMap<ByteKey, byte[]> durableData = new TreeMap<>();
   final List<ParticipantResponse> responses = new ArrayList<>();
+  int responseMessageCount;
   Catalog catalog = Catalog.EMPTY;
   long coordinatorTerm = 1;
 
@@ -81,6 +86,8 @@ final class RowShardFixture implements ShardRouter {
   private final RowBinder binder = new RowBinder(SHARD_COUNTS);
   private final SimulatedNode shardNode;
   private final EventLoop coordinatorLoop;
+  private final ByteWriter batchMembers = new ByteWriter();
+  private long lastMemberSequence;
   private long shardTerm;
   private long attemptCount;
 
@@ -91,7 +98,7 @@ final class RowShardFixture implements ShardRouter {
     coordinatorLoop = world.addNode(COORDINATOR_NODE, _ -> {}).loop();
     coordinatorLoop.register(
         Endpoint.COORDINATOR.getAddress(new ShardId(Role.COORDINATOR, 0)),
-        (_, reader) -> responses.add(ParticipantResponse.decode(reader)));
+        (_, reader) -> addResponses(ParticipantResponse.decode(reader)));
     shardNode =
         world.addNode(
             SHARD_NODE,
@@ -119,6 +126,25 @@ final class RowShardFixture implements ShardRouter {
               new RowStore(context).start(store, restrictions);
             });
     world.runFor(5);
+  }
+
+  private void addResponses(ParticipantResponse message) {
+    responseMessageCount++;
+    do {
+      responses.add(ParticipantResponse.decode(new ByteReader(message.toBytes())));
+    } while (message instanceof Executed executed && executed.advance());
+  }
+
+  /** Sends the first steps that {@link Transaction#joinBatch} has encoded, as one message. */
+  ParticipantRequest sendBatch() {
+    ByteWriter message =
+        ExecuteBatch.encodeHeader(0, coordinatorTerm, catalog.version(), 0, 0, new ByteWriter());
+    ParticipantRequest batch =
+        ParticipantRequest.decode(new ByteReader(message.writeRaw(batchMembers).toByteArray()));
+    batchMembers.truncate(0);
+    lastMemberSequence = 0;
+    send(batch);
+    return batch;
   }
 
   /** Replaces the leader with one that has only the durable writes. */
@@ -272,14 +298,31 @@ final class RowShardFixture implements ShardRouter {
       return listResponses(ParticipantResponse.Confirmed.class).getLast().results();
     }
 
+    Transaction joinBatch(Mode mode, Operation.RowOperation... stepOperations) {
+      requestNumber = 1;
+      ExecuteBatch.encodeMember(
+          id.sequence() - lastMemberSequence,
+          mode,
+          false,
+          false,
+          60_000,
+          -id.sequence(),
+          batchMembers);
+      OtherVoters.encode(List.of(), batchMembers)
+          .writeBytes(Command.encodeList(bindCommands(stepOperations)));
+      lastMemberSequence = id.sequence();
+      return this;
+    }
+
     private Transaction sendExecute(Mode mode, Operation.RowOperation[] stepOperations) {
+      return sendCommands(mode, bindCommands(stepOperations));
+    }
+
+    private List<Command> bindCommands(Operation.RowOperation[] stepOperations) {
       operations = stepOperations;
-      List<Command> commands =
-          IntStream.range(0, operations.length)
-              .mapToObj(
-                  index -> new Command(index, binder.bind(operations[index], catalog).command()))
-              .toList();
-      return sendCommands(mode, commands);
+      return IntStream.range(0, operations.length)
+          .mapToObj(index -> new Command(index, binder.bind(operations[index], catalog).command()))
+          .toList();
     }
 
     private Transaction sendCommands(Mode mode, List<Command> commands) {

@@ -107,6 +107,9 @@ public enum Feature {
 
   // Cohorts.
 
+  /** A coordinator sends the steps of many attempts to a participant in one message. */
+  COHORTS(8),
+
   // Participants.
 
   // Clients and gateways.

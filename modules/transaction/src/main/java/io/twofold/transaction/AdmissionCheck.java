@@ -25,6 +25,11 @@ final class AdmissionCheck {
   private final TransactionError expiryError;
   private @Nullable TransactionError drainError;
 
+  // The results of checkShard.
+  private @Nullable TransactionError shardError;
+  private boolean isCongested;
+  private @Nullable ShardId fullShard;
+
   AdmissionCheck(
       ShardId shard, ClusterContext context, Participant<?> participant, BranchTable<?> branches) {
     this.shard = shard;
@@ -49,7 +54,25 @@ final class AdmissionCheck {
     drainError = error;
   }
 
-  /** Returns why {@code request} is refused, or null. {@code branch} is null for a new attempt. */
+  /** Checks the conditions that are the same for all members of {@code message}. */
+  void checkShard(Execute message) {
+    shardError = drainError;
+    if (shardError == null && context.getShardMap().isSplitAfter(shard, message.catalogVersion())) {
+      // A check of the keys would let a scan omit the new shard (R60).
+      shardError =
+          new TransactionError(
+              ErrorCode.LOCK_LOST, "the slot range of shard " + shard + " has changed");
+    }
+    isCongested = participant.isCongested();
+    // The coordinator cannot check its own shard, because it does not interpret commands.
+    ShardId writtenShard = router.isFull(shard) ? shard : message.getCoordinator();
+    fullShard = router.isFull(writtenShard) ? writtenShard : null;
+  }
+
+  /**
+   * Returns why {@code request} is refused, or null. It is a member of the message of the last
+   * {@link #checkShard}. {@code branch} is null for a new attempt.
+   */
   @Nullable TransactionError findRefusal(
       @Nullable Branch branch, Execute request, int remainingMs) {
     if (remainingMs < -Execute.GRACE_MS) {
@@ -62,27 +85,20 @@ final class AdmissionCheck {
       return new TransactionError(
           ErrorCode.LOCK_LOST, "the transaction is already prepared on shard " + shard);
     }
-    if (drainError != null) {
-      return drainError;
-    }
-    if (context.getShardMap().isSplitAfter(shard, request.catalogVersion())) {
-      // A check of the keys would let a scan omit the new shard (R60).
-      return new TransactionError(
-          ErrorCode.LOCK_LOST, "the slot range of shard " + shard + " has changed");
+    if (shardError != null) {
+      return shardError;
     }
     int attemptLimit = request.isPreemptible() ? maxAttemptCount / 2 : maxAttemptCount;
     if (branch == null && branches.size() >= attemptLimit) {
       return attemptLimitError;
     }
-    if (request.mode() == Mode.PREPARE && participant.isCongested()) {
+    if (request.mode() == Mode.PREPARE && isCongested) {
       return congestionError;
     }
-    // The coordinator cannot check its own shard, because it does not interpret commands.
-    ShardId writtenShard = router.isFull(shard) ? shard : request.getCoordinator();
-    if (router.isFull(writtenShard) && addsData(request)) {
+    if (fullShard != null && addsData(request)) {
       return new TransactionError(
           ErrorCode.OVERLOADED,
-          "the disks of shard " + writtenShard + " are full: delete or drop data, or add space");
+          "the disks of shard " + fullShard + " are full: delete or drop data, or add space");
     }
     return null;
   }

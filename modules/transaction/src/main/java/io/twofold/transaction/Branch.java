@@ -53,6 +53,10 @@ public abstract class Branch extends LockOwner implements AttemptRef {
 
   boolean isCommitting;
   boolean isGroup;
+
+  /** Whether the latest request came in an {@link ExecuteBatch}, and is not answered yet. */
+  boolean isUnansweredMember;
+
   boolean isWaitReported;
   boolean isDistributed = true;
 

@@ -19,11 +19,11 @@ public sealed interface ParticipantRequest extends AttemptMessage {
     /** Makes the attempt's writes and locks on this shard durable, and votes. */
     PREPARE;
 
-    private static final Mode[] VALUES = values();
+    static final Mode[] VALUES = values();
   }
 
   /** Locks keys and runs commands in order. Answered by Executed or Refused. */
-  final class Execute extends Flyweight implements ParticipantRequest {
+  sealed class Execute extends Flyweight implements ParticipantRequest permits ExecuteBatch {
     /**
      * How long a coordinator waits past the timeout, since a participant's refusal can name the
      * key.
@@ -35,21 +35,21 @@ public sealed interface ParticipantRequest extends AttemptMessage {
 
     private static final int TYPE = 0;
 
-    private final ByteSlice commands = new ByteSlice();
-    private int requestNumber;
-    private long lockToken;
-    private Mode mode = Mode.LOCK;
-    private long startTimeMs;
-    private long stepStartTimeMs;
-    private long catalogVersion;
-    private int timeoutMs;
-    private int sendTimeMs = UNTIMED;
-    private boolean isPreemptible;
-    private boolean isCommitting;
-    private int earlierWaitMs;
-    private boolean isGroup;
+    final ByteSlice commands = new ByteSlice();
+    int requestNumber;
+    long lockToken;
+    Mode mode = Mode.LOCK;
+    long startTimeMs;
+    long stepStartTimeMs;
+    long catalogVersion;
+    int timeoutMs;
+    int sendTimeMs = UNTIMED;
+    boolean isPreemptible;
+    boolean isCommitting;
+    int earlierWaitMs;
+    boolean isGroup;
     boolean isWaitReported;
-    private List<ShardId> otherVoters = List.of();
+    List<ShardId> otherVoters = List.of();
 
     /** Whether {@link #commands} outlives the handler of this message. */
     boolean areCommandsImmutable;
@@ -181,6 +181,11 @@ public sealed interface ParticipantRequest extends AttemptMessage {
 
     public ByteSlice commands() {
       return commands;
+    }
+
+    /** Moves to the next member of an {@link ExecuteBatch}, and returns whether there is one. */
+    public boolean advance() {
+      return false;
     }
 
     /** A prepare names its attempt by the coordinator's term, and its tables by their ids. */
@@ -491,12 +496,14 @@ public sealed interface ParticipantRequest extends AttemptMessage {
   /** Decodes requests in place. Each is valid while its bytes are, and until the next call. */
   final class Decoder {
     private final Execute execute = new Execute();
+    private final ExecuteBatch batch = new ExecuteBatch();
     private final Commit commit = new Commit();
 
     public ParticipantRequest decode(ByteReader reader) {
       int type = reader.readByte();
       return switch (type) {
         case Execute.TYPE -> execute.decode(reader);
+        case ExecuteBatch.TYPE -> batch.decodeBatch(reader);
         case Commit.TYPE, Commit.TYPE_WITH_VOTERS ->
             commit.decodePositions(type == Commit.TYPE_WITH_VOTERS, reader).decode(reader);
         case Confirm.TYPE ->

@@ -26,7 +26,7 @@ public sealed interface ParticipantResponse extends AttemptMessage {
   }
 
   /** All commands ran, or one was rejected. */
-  final class Executed extends Flyweight implements ParticipantResponse {
+  sealed class Executed extends Flyweight implements ParticipantResponse permits Votes {
     private static final int TYPE = 0;
     private static final int NEEDS_CONFIRMATION = 1;
     private static final int HAS_CONTENT = 2;
@@ -36,6 +36,7 @@ public sealed interface ParticipantResponse extends AttemptMessage {
     int requestNumber;
     long lockToken;
     boolean needsConfirmation;
+    boolean hasResults;
     List<byte[]> results = List.of();
     @Nullable TransactionError rejection;
     @Nullable MemberRejections rejectedMembers;
@@ -81,6 +82,11 @@ public sealed interface ParticipantResponse extends AttemptMessage {
       return needsConfirmation;
     }
 
+    /** Returns whether any of the {@link #results} has bytes. */
+    public boolean hasResults() {
+      return hasResults;
+    }
+
     /** Returns one result for each command, or none on rejection. The list can be kept. */
     public List<byte[]> results() {
       return results;
@@ -118,6 +124,11 @@ public sealed interface ParticipantResponse extends AttemptMessage {
      */
     public List<ShardId> uncomparedShards() {
       return uncomparedShards;
+    }
+
+    /** Moves to the next member of {@link Votes}, and returns whether there is one. */
+    public boolean advance() {
+      return false;
     }
 
     @Override
@@ -167,6 +178,7 @@ public sealed interface ParticipantResponse extends AttemptMessage {
           hasContent
               ? CommandResults.decode(reader)
               : CommandResults.listEmpty(reader.readVarintAsInt());
+      hasResults = CommandResults.countBytes(results) > 0;
       rejection = hasContent ? reader.readOptional(ErrorCodec::decode) : null;
       rejectedMembers = hasContent ? reader.readOptional(MemberRejections::decode) : null;
       deferredBytes = hasContent ? reader.readVarint() : 0;
@@ -318,10 +330,15 @@ public sealed interface ParticipantResponse extends AttemptMessage {
   /** Decodes responses in place. Each is valid while its bytes are, and until the next call. */
   final class Decoder {
     private final Executed executed = new Executed();
+    private final Votes votes = new Votes();
 
     public ParticipantResponse decode(ByteReader reader) {
       int type = reader.readByte();
-      return type == Executed.TYPE ? executed.decode(reader) : decodeRecord(type, reader);
+      return switch (type) {
+        case Executed.TYPE -> executed.decode(reader);
+        case Votes.TYPE -> votes.decodeBatch(reader);
+        default -> decodeRecord(type, reader);
+      };
     }
 
     private static ParticipantResponse decodeRecord(int type, ByteReader reader) {

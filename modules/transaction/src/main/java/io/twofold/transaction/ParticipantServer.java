@@ -45,6 +45,8 @@ public final class ParticipantServer<A extends Branch> implements Drainable {
   private final BranchTable<A> branches;
   private final AdmissionCheck admission;
   private final TransitDelays transitDelays;
+  private final ClockOffsets clockOffsets;
+  private final RequestPreloader<A> preloader;
   private final RequestRunner<A> runner;
   private final EarlyRequests earlyRequests;
   private ParticipantRequest.Decoder decoder = new ParticipantRequest.Decoder();
@@ -81,6 +83,8 @@ public final class ParticipantServer<A extends Branch> implements Drainable {
             prober,
             participant);
     this.transitDelays = new TransitDelays();
+    this.clockOffsets = new ClockOffsets(loop);
+    this.preloader = new RequestPreloader<>(participant, branches, lockTable);
     this.admission = new AdmissionCheck(shard, context, participant, branches);
     this.runner =
         new RequestRunner<>(loop, shard, context, stamp, participant, branches, lockTable);
@@ -95,7 +99,6 @@ public final class ParticipantServer<A extends Branch> implements Drainable {
         (_, responder) ->
             responder.accept(InspectionCodec.encode(runner.inspector.inspect(branches.getAll()))));
     prober.serve(shard, lockTable::findWait);
-    RequestPreloader<A> preloader = new RequestPreloader<>(participant, branches, lockTable);
     loop.register(
         Endpoint.PARTICIPANT.getAddress(shard),
         new MessageHandler() {
@@ -251,16 +254,29 @@ public final class ParticipantServer<A extends Branch> implements Drainable {
     }
   }
 
-  private void onExecute(int senderNodeId, Execute request) {
+  /** Reads the clocks and the shard's state once, however many members {@code message} has. */
+  private void onExecute(int senderNodeId, Execute message) {
+    int delayMs =
+        message.sendTimeMs() == Execute.UNTIMED
+            ? 0
+            : transitDelays.measureDelayMs(message, message.sendTimeMs(), loop.readClockMs());
+    long stepStartTimeMs =
+        clockOffsets.convertToLoopTimeMs(senderNodeId, message.stepStartTimeMs());
+    admission.checkShard(message);
+    int preloadedCount = 0;
+    do {
+      if (preloadedCount-- == 0 && message instanceof ExecuteBatch batch) {
+        preloadedCount = preloader.preloadMembers(batch) - 1;
+      }
+      onMember(senderNodeId, message, stepStartTimeMs, message.timeoutMs() - delayMs);
+    } while (message.advance());
+  }
+
+  private void onMember(int senderNodeId, Execute request, long stepStartTimeMs, int remainingMs) {
     A known = branches.findRequested(request, request.lockToken());
     if (known != null && handleRepeatedRequest(known, senderNodeId, request.requestNumber())) {
       return;
     }
-    int remainingMs =
-        request.timeoutMs()
-            - (request.sendTimeMs() == Execute.UNTIMED
-                ? 0
-                : transitDelays.measureDelayMs(request, request.sendTimeMs(), loop.readClockMs()));
     TransactionError error = admission.findRefusal(known, request, remainingMs);
     if (error != null) {
       runner.refuse(
@@ -270,8 +286,8 @@ public final class ParticipantServer<A extends Branch> implements Drainable {
           error,
           error.equals(admission.congestionError));
     } else {
-      runner.execute(
-          known != null ? known : runner.addBranch(request), senderNodeId, request, remainingMs);
+      A branch = known != null ? known : runner.addBranch(request);
+      runner.execute(branch, senderNodeId, request, stepStartTimeMs, remainingMs);
     }
   }
 

@@ -29,6 +29,7 @@ final class ReplySender<A extends Branch> {
   private final Participant<A> participant;
   private final ParticipantStamp stamp;
   private final Dependencies dependencies;
+  private final VoteCollector votes;
   private Executed executed = new Executed();
   private ByteWriter voteToken = new ByteWriter();
 
@@ -44,6 +45,7 @@ final class ReplySender<A extends Branch> {
     this.participant = participant;
     this.stamp = stamp;
     this.dependencies = stamp.getHostDependencies();
+    this.votes = new VoteCollector(loop, shard, stamp);
   }
 
   /** Sends the branch's reply, if it has one. */
@@ -112,6 +114,14 @@ final class ReplySender<A extends Branch> {
     voteToken.truncate(0);
     if (branch.getState() == Branch.State.VOTED) {
       participant.encodeVoteToken(branch, voteToken);
+    }
+    boolean isCollected =
+        branch.isUnansweredMember
+            && stamp.getHost().isComparedWithAllShards()
+            && votes.tryAddReply(branch, executed.voteToken.wrap(voteToken));
+    branch.isUnansweredMember = false;
+    if (isCollected) {
+      return;
     }
     ReplyContent content = branch.content;
     executed.setAttempt(branch);

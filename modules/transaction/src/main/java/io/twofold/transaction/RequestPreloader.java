@@ -30,6 +30,25 @@ final class RequestPreloader<A extends Branch> {
     this.lockTable = lockTable;
   }
 
+  /** Preloads the present and the next members of {@code batch}, and returns their number. */
+  int preloadMembers(ExecuteBatch batch) {
+    ExecuteBatch lookahead = new ExecuteBatch().moveTo(batch);
+    CommandCursor commands = new CommandCursor();
+    int count = 0;
+    do {
+      announceCommands(commands.wrap(lookahead.commands()));
+    } while (++count < MessageGroup.MAX_SIZE && lookahead.advance());
+    checksum = lockTable.preloadAnnounced();
+    participant.preloadAnnounced();
+    return count;
+  }
+
+  private void announceCommands(CommandCursor commands) {
+    for (; commands.hasCommand() && commands.index() < MAX_COMMAND_COUNT; commands.advance()) {
+      lockTable.announceKey(participant.announceCommand(commands.bytes()));
+    }
+  }
+
   void preload(MessageGroup messages) {
     // As fields, these views would retain an inbox buffer until the next group arrives.
     ParticipantRequest.Decoder decoder = new ParticipantRequest.Decoder();
@@ -39,10 +58,7 @@ final class RequestPreloader<A extends Branch> {
     while (messages.hasNext()) {
       ByteReader message = messages.readNext();
       if (Execute.readCommands(message, commandList)) {
-        commands.wrap(commandList);
-        for (; commands.hasCommand() && commands.index() < MAX_COMMAND_COUNT; commands.advance()) {
-          lockTable.announceKey(participant.announceCommand(commands.bytes()));
-        }
+        announceCommands(commands.wrap(commandList));
       } else if (decoder.decode(message) instanceof Commit commit) {
         for (boolean hasCommit = true;
             hasCommit && commitCount < lockTokens.length;

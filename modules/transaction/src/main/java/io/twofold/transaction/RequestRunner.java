@@ -41,7 +41,6 @@ final class RequestRunner<A extends Branch> {
   private final ParticipantStamp stamp;
   private final BranchTable<A> branches;
   private final LockTable lockTable;
-  private final ClockOffsets clockOffsets;
   private final PreparedAttemptGauge preparedGauge;
   private final Counter refusalCounter;
 
@@ -65,7 +64,6 @@ final class RequestRunner<A extends Branch> {
     this.participant = participant;
     this.branches = branches;
     this.lockTable = lockTable;
-    this.clockOffsets = new ClockOffsets(loop);
     this.memory = new BranchMemory(loop, shard, context.budgets().participants());
     this.acknowledger =
         new CommitAcknowledger(
@@ -99,7 +97,8 @@ final class RequestRunner<A extends Branch> {
     }
   }
 
-  void execute(A branch, int senderNodeId, Execute request, int remainingMs) {
+  /** {@code stepStartTimeMs} is that of {@code request}, in the loop's time. */
+  void execute(A branch, int senderNodeId, Execute request, long stepStartTimeMs, int remainingMs) {
     beginRequest(branch, senderNodeId, request.requestNumber(), State.EXECUTING);
     if (memory.hasMissedShortage(branch) && !request.isCommitting()) {
       // A reader that is never idle must yield too.
@@ -113,12 +112,12 @@ final class RequestRunner<A extends Branch> {
     branch.isCommitting = request.isCommitting();
     loop.recordStep(request.isCommitting() && request.requestNumber() == 1);
     branch.isGroup = request.isGroup();
+    branch.isUnansweredMember = request instanceof ExecuteBatch;
     branch.isWaitReported = request.isWaitReported;
     branch.catalogVersion = request.catalogVersion();
     branch.otherVoters = request.otherVoters();
     branch.startTimeMs = request.startTimeMs();
-    branch.stepStartTimeMs =
-        clockOffsets.convertToLoopTimeMs(senderNodeId, request.stepStartTimeMs());
+    branch.stepStartTimeMs = stepStartTimeMs;
     branch.earlierWaitMs = request.earlierWaitMs();
     branch.lockDeadlineMs = loop.nowMs() + remainingMs;
     memory.releaseResults(branch);

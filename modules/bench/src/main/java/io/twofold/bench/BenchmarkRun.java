@@ -53,9 +53,13 @@ public final class BenchmarkRun {
 
   /** Creates the tables and loads the initial data. Returns the loader, for further data. */
   public FleetLoader loadFleet() {
-    FleetLoader loader = new FleetLoader(fleet, ledger, target.transactions());
+    FleetLoader loader = createLoader();
     loader.load(target.cluster());
     return loader;
+  }
+
+  public FleetLoader createLoader() {
+    return new FleetLoader(fleet, ledger, target.transactions());
   }
 
   /** Adds what the audit finds to the ledger's violations, and returns the number of readings. */

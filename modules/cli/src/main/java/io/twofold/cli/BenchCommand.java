@@ -140,9 +140,7 @@ final class BenchCommand implements Callable<Integer> {
         throw new IllegalArgumentException(
             "--sites and --previous-release need a temporary cluster; omit --dir and --connect");
       }
-      try (TwofoldClient client = clusterOption.connect()) {
-        report = runBenchmark(options, client, clusterOption.findLocalCluster().orElse(null));
-      }
+      report = runOnExistingCluster(options);
     } else {
       report = runOnTemporaryCluster(options, layout, sites, Installation.select(previousRelease));
     }
@@ -226,11 +224,18 @@ final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private static Map<String, Object> runBenchmark(
-      BenchmarkOptions options, TwofoldClient client, @Nullable LocalCluster cluster) {
-    BenchmarkTarget target =
-        new BenchmarkTarget(
-            client, client, () -> client.getStatistics().retriedRequests(), cluster);
-    return new Benchmark(options, target, System.err).execute();
+  private Map<String, Object> runOnExistingCluster(BenchmarkOptions options) {
+    try (TwofoldClient client = clusterOption.connect();
+        BenchmarkClients furtherClients = new BenchmarkClients(clusterOption::connect)) {
+      BenchmarkTarget target =
+          new BenchmarkTarget(
+              client,
+              client,
+              () -> client.getStatistics().retriedRequests() + furtherClients.countResentRequests(),
+              clusterOption.findLocalCluster().orElse(null),
+              null,
+              furtherClients::openClient);
+      return new Benchmark(options, target, System.err).execute();
+    }
   }
 }

@@ -32,6 +32,7 @@ final class LocalOperator implements ClusterOperator, AutoCloseable {
   private final Installation firstInstallation;
   private volatile LocalCluster cluster;
   private volatile TwofoldClient client;
+  private final BenchmarkClients furtherClients = new BenchmarkClients(() -> cluster.connect());
   private boolean isRestored;
 
   /** The restored cluster goes beside {@code archiveDirectory}. */
@@ -51,9 +52,10 @@ final class LocalOperator implements ClusterOperator, AutoCloseable {
     return new BenchmarkTarget(
         request -> client.submit(request),
         client,
-        () -> client.getStatistics().retriedRequests(),
+        () -> client.getStatistics().retriedRequests() + furtherClients.countResentRequests(),
         cluster,
-        this);
+        this,
+        furtherClients::openClient);
   }
 
   @Override
@@ -128,6 +130,7 @@ final class LocalOperator implements ClusterOperator, AutoCloseable {
 
   @Override
   public void close() {
+    furtherClients.close();
     if (isRestored) {
       client.close();
       cluster.killAll();

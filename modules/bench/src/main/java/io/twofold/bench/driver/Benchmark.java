@@ -61,11 +61,12 @@ public final class Benchmark {
   }
 
   private void load() {
-    workload.load(run, run.loadFleet());
+    workload.load(run, workload.hasFleet() ? run.loadFleet() : run.createLoader());
   }
 
   private long audit() {
-    long readingCount = run.auditFleet();
+    run.getLedger().resolveUnknown(run.getTarget().transactions());
+    long readingCount = workload.hasFleet() ? run.auditFleet() : 0;
     workload.audit(run);
     return readingCount;
   }

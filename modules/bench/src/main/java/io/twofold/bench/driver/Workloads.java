@@ -18,6 +18,7 @@ import io.twofold.bench.neighbor.NeighborWorkload;
 import io.twofold.bench.neighbor.SnapshotReport;
 import io.twofold.bench.neighbor.SparseScan;
 import io.twofold.bench.neighbor.WriteBurst;
+import io.twofold.bench.varied.VariedWorkload;
 import io.twofold.bench.workload.AgedWorkload;
 import io.twofold.bench.workload.ConditionalWorkload;
 import io.twofold.bench.workload.DeadlockWorkload;
@@ -44,6 +45,8 @@ public final class Workloads {
     FACTORIES.put("mixed", MixedWorkload::new);
     FACTORIES.put(SoakWorkload.NAME, SoakWorkload::new);
     FACTORIES.put("aged", AgedWorkload::new);
+    FACTORIES.put("varied", () -> new VariedWorkload(0.7));
+    FACTORIES.put("varied-hot", () -> new VariedWorkload(0.8));
     FACTORIES.put("hot-depot", HotDepotWorkload::new);
     FACTORIES.put("conditional", () -> new ConditionalWorkload(Fleet.DepotLayout.EVEN, true));
     FACTORIES.put("hot-row", () -> new ConditionalWorkload(Fleet.DepotLayout.SINGLE, true));

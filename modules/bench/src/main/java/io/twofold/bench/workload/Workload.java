@@ -17,6 +17,11 @@ public interface Workload {
     return Fleet.DepotLayout.EVEN;
   }
 
+  /** Returns whether the fleet's tables are loaded and audited. */
+  default boolean hasFleet() {
+    return true;
+  }
+
   /** Loads the data that the workload needs besides the fleet. */
   default void load(BenchmarkRun run, FleetLoader loader) {}
 

@@ -13,7 +13,6 @@ import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.credentials.DatabaseUrls;
 import io.twofold.coordinator.CoordinatorSettings;
 import io.twofold.localcluster.Installation;
-import io.twofold.localcluster.LocalCluster;
 import io.twofold.localcluster.TemporaryCluster;
 import io.twofold.runtime.process.Ports;
 import java.nio.file.Path;

@@ -13,6 +13,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.rowstore.RowShardFixture.Transaction;
 import io.twofold.runtime.Settings;
 import io.twofold.transaction.ParticipantRequest;
+import io.twofold.transaction.ParticipantResponse.Confirmed;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -74,7 +75,8 @@ class BatchMemberTest {
 
     assertThat(writer.getReply().hasResults()).isFalse();
     assertThat(reader.getReply().needsConfirmation()).isTrue();
-    assertThat(reader.confirm().getResults()).isEqualTo(shard.commit(getDepot(2)));
+    assertThat(reader.getResults()).isEqualTo(shard.commit(getDepot(2)));
+    assertThat(reader.confirm().listResponses(Confirmed.class)).hasSize(1);
   }
 
   @Test

@@ -68,6 +68,14 @@ final class SampleGenerator {
         .toList();
   }
 
+  /** A type that the compared release lacks has no members, and so no sample. */
+  private static <T> T selectMember(List<T> members, Random random) throws InstantiationException {
+    if (members.isEmpty()) {
+      throw new InstantiationException("the compared release lacks the type");
+    }
+    return members.get(random.nextInt(members.size()));
+  }
+
   /** Throws {@link ReflectiveOperationException} unless {@code type} is a value type. */
   Object createValue(Type type, String path) throws ReflectiveOperationException {
     if (type instanceof ParameterizedType generic
@@ -91,12 +99,12 @@ final class SampleGenerator {
     if (rawType.isEnum()) {
       List<?> constants =
           listMembers(rawType, rawType.getEnumConstants(), constant -> ((Enum<?>) constant).name());
-      return constants.get(random.nextInt(constants.size()));
+      return selectMember(constants, random);
     }
     if (rawType.isSealed()) {
       List<Class<?>> subtypes =
           listMembers(rawType, rawType.getPermittedSubclasses(), Class::getSimpleName);
-      return createValue(subtypes.get(random.nextInt(subtypes.size())), path + "!");
+      return createValue(selectMember(subtypes, random), path + "!");
     }
     if (!rawType.isRecord()) {
       return createWrapper(rawType, path);

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.model.TransactionIds;
-import io.twofold.runtime.ByteReader;
 import java.util.Locale;
 
 /** The key layout of a coordinator shard. */
@@ -40,6 +39,9 @@ public final class CoordinatorKeys {
 
   private static final int TIME_BYTES = 6;
 
+  /** The length of the keyspace and the time, with which the key of a timed outcome starts. */
+  public static final int TIME_PREFIX_BYTES = 1 + TIME_BYTES;
+
   private CoordinatorKeys() {}
 
   /** Returns the key of an id's outcome. The digits of a time suffix are not stored twice. */
@@ -63,9 +65,14 @@ public final class CoordinatorKeys {
 
   /** Returns the time of the id in the key of an outcome, or {@link #NO_TIME}. */
   public static long decodeTimeMs(byte[] key) {
-    return key[0] == PERMANENT_OUTCOME
-        ? NO_TIME
-        : new ByteReader(key).readLong() << Byte.SIZE >>> (2 * Byte.SIZE);
+    if (key[0] == PERMANENT_OUTCOME) {
+      return NO_TIME;
+    }
+    long timeMs = 0;
+    for (int index = 1; index < TIME_PREFIX_BYTES; index++) {
+      timeMs = timeMs << Byte.SIZE | Byte.toUnsignedInt(key[index]);
+    }
+    return timeMs;
   }
 
   /** Returns the transaction id in the key of an outcome. */
@@ -81,7 +88,7 @@ public final class CoordinatorKeys {
 
   /** Returns the lowest key that an outcome with the given time can have. */
   public static byte[] encodeTimePrefix(long timeMs) {
-    byte[] prefix = new byte[1 + TIME_BYTES];
+    byte[] prefix = new byte[TIME_PREFIX_BYTES];
     writeTimePrefix(timeMs, prefix);
     return prefix;
   }

@@ -1,6 +1,7 @@
 package io.twofold.node.split;
 
 import io.twofold.coordinator.CoordinatorKeys;
+import io.twofold.coordinator.outcome.OutcomeBlock;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.index.EntryKeys;
@@ -64,6 +65,7 @@ final class KeyOwnership {
           key ->
               (key[0] != CoordinatorKeys.TIMED_OUTCOME
                       && key[0] != CoordinatorKeys.PERMANENT_OUTCOME)
+                  || OutcomeBlock.isBlockKey(key)
                   || shardMap.locateId(CoordinatorKeys.decodeId(key)).equals(shard);
       case METADATA -> _ -> true;
     };

@@ -5,14 +5,17 @@ import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.Counter;
 import io.twofold.coordinator.Coordinator;
 import io.twofold.coordinator.commit.DecisionGate;
+import io.twofold.coordinator.outcome.OutcomeView;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.LeaderService;
 import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.ShardView;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
@@ -277,7 +280,7 @@ public final class ShardViews implements LeaderService {
         new ViewReader(
             loop,
             shard,
-            session.store.openView(),
+            openStoreView(session),
             session.catalog,
             resources,
             context.budgets().participants());
@@ -286,6 +289,15 @@ public final class ShardViews implements LeaderService {
     resources.pinnedBytes().addAndGet(session.pinnedBytes);
     resources.viewCounts().merge(shard, 1, Integer::sum);
     return session.feed == null ? NO_BODY : session.feed.getState();
+  }
+
+  private ShardView openStoreView(CutSession session) {
+    ShardView view = session.store.openView();
+    if (shard.role() != Role.COORDINATOR) {
+      return view;
+    }
+    ShardMap shardMap = context.catalog().get().getShardMap(context.foundingMap());
+    return new OutcomeView(view, id -> shardMap.locateId(id).equals(shard));
   }
 
   private void holdGate(CutSession session) {

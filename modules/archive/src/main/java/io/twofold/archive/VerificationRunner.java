@@ -5,6 +5,7 @@ import io.twofold.archive.restore.StateDigester;
 import io.twofold.model.ArchiveVerification;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Disk;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.Message;
@@ -54,7 +55,9 @@ final class VerificationRunner {
             () ->
                 runtime.createWorker(
                     "archive-verifier", Math.min(MAX_THREAD_COUNT, memory.getTransferCount())));
-    this.digester = new StateDigester(engine, memory, runtime.disk()::getUsableBytes);
+    this.digester =
+        new StateDigester(
+            engine, memory, () -> runtime.disk().getUsableBytes(Disk.CHECKPOINT_DIRECTORY));
     this.polledJob = new PolledJob<>(loop);
   }
 

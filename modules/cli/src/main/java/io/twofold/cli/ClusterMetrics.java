@@ -11,7 +11,10 @@ import io.twofold.model.ClusterStatus.NodeStatus;
 import io.twofold.model.ClusterStatus.ShardStatus;
 import io.twofold.model.UpgradeStatus;
 import io.twofold.node.Node;
+import io.twofold.runtime.Disk;
+import java.io.File;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -36,8 +39,10 @@ final class ClusterMetrics implements AutoCloseable {
     this.meters = meters;
     this.nodeName = nodeName;
     this.shardSizes = MultiGauge.builder("twofold.shard.size.bytes").register(meters);
-    Gauge.builder("twofold.disk.free.bytes", directory.toFile()::getUsableSpace).register(meters);
-    Gauge.builder("twofold.disk.total.bytes", directory.toFile()::getTotalSpace).register(meters);
+    Gauge.builder("twofold.disk.free.bytes", () -> findFullestVolume(directory).getUsableSpace())
+        .register(meters);
+    Gauge.builder("twofold.disk.total.bytes", () -> findFullestVolume(directory).getTotalSpace())
+        .register(meters);
     countShards("twofold.shards.without.leader", shard -> shard.leader() == null);
     registerGauge("twofold.shards.not.serving", ClusterMetrics::countShardsNotServing);
     countShards("twofold.shards.unsettled", shard -> !shard.isSettled());
@@ -108,5 +113,15 @@ final class ClusterMetrics implements AutoCloseable {
   @Override
   public void close() {
     poller.close();
+  }
+
+  private static File findFullestVolume(Path dataDirectory) {
+    return Disk.VOLUME_DIRECTORIES.stream()
+        .map(name -> dataDirectory.resolve(name).toFile())
+        .filter(File::isDirectory)
+        .min(
+            Comparator.comparingDouble(
+                file -> (double) file.getUsableSpace() / file.getTotalSpace()))
+        .orElseGet(dataDirectory::toFile);
   }
 }

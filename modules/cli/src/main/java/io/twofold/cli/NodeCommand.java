@@ -55,6 +55,7 @@ final class NodeCommand implements Callable<Integer> {
               .orElseThrow(() -> new CommandException("process " + ownerPid + " has exited"));
       Thread.ofPlatform().daemon().name("owner-monitor").start(() -> haltAfterExit(owner));
     }
+    QueuedOutput.replaceStandardError();
     // A peer that returns under a new IP address is refused until its name resolves to that (R42).
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "1");

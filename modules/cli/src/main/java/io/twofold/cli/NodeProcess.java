@@ -1,5 +1,6 @@
 package io.twofold.cli;
 
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.twofold.cli.transfer.RestoreCommand;
@@ -72,6 +73,12 @@ record NodeProcess(
     OtlpTracer tracer = OtlpTracer.startIfConfigured(self.name());
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     JvmMetrics.bindTo(meters);
+    FunctionCounter.builder(
+            "twofold.stderr.dropped.messages",
+            QueuedOutput.STANDARD_ERROR,
+            QueuedOutput::getDroppedCount)
+        .description("Log messages that were dropped because standard error was blocked.")
+        .register(meters);
     SystemRuntime.Options options =
         new SystemRuntime.Options(
             config.clusterId(),
@@ -85,7 +92,7 @@ record NodeProcess(
             security.certificate());
     MemoryPlan memory =
         JvmMemory.planProcess(config.settings(), StorageSettings.sumNativeBytes(config.settings()));
-    SystemRuntime runtime = SystemRuntime.start(options, memory);
+    SystemRuntime runtime = SystemRuntime.start(options, memory, _ -> haltProcess());
     runtime.setEmulatedRoundTripsMs(
         config
             .settings()
@@ -157,6 +164,14 @@ record NodeProcess(
         tracer);
   }
 
+  private static void haltProcess() {
+    try {
+      QueuedOutput.STANDARD_ERROR.awaitWritten();
+    } finally {
+      Runtime.getRuntime().halt(SystemRuntime.HALT_EXIT_STATUS);
+    }
+  }
+
   static ExternalDatabases createDatabases(
       DatabaseUrls urls, ClusterConfig config, MemoryPlan memory, NodeLeases leases) {
     return new ExternalDatabases(
@@ -221,6 +236,7 @@ record NodeProcess(
       tracer.close();
     }
     LOG.info("node stopped");
+    QueuedOutput.STANDARD_ERROR.awaitWritten();
   }
 
   private void handOverLeadership() {

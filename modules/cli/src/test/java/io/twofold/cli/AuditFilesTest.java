@@ -8,6 +8,7 @@ import io.twofold.server.access.AuditLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,7 @@ class AuditFilesTest {
   @Test
   void floodOfRefusalsIsCountedAndHidesNoOtherToken() throws IOException {
     AuditFiles.openFiles(directory);
-    AuditLog log = new AuditLog(() -> now);
+    AuditLog log = new AuditLog(() -> now, Duration.ZERO, Runnable::run, Runnable::run);
     TwofoldException refusal =
         TwofoldException.invalid(ErrorCode.UNAUTHENTICATED, "x".repeat(1 << 20));
     AuditLog.Origin anonymous = new AuditLog.Origin(null, "address");

@@ -9,6 +9,7 @@ import io.twofold.model.ShardId;
 import io.twofold.server.json.StatusJson;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** A cluster whose shards have leaders, but whose archive shows a loss. */
@@ -29,7 +30,7 @@ class OutageSignalTest {
 
   @Test
   void healthIsNotServing() {
-    assertThat(new String(StatusJson.encodeHealth(status).toBytes(), UTF_8))
+    assertThat(new String(StatusJson.encodeHealth(status, Optional.empty()).toBytes(), UTF_8))
         .contains("\"serving\":false");
   }
 

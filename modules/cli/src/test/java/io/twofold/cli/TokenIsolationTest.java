@@ -2,6 +2,7 @@ package io.twofold.cli;
 
 import static io.twofold.client.Operations.columns;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import io.twofold.client.Operations;
 import io.twofold.client.Transaction;
@@ -18,6 +19,8 @@ import io.twofold.model.Status;
 import io.twofold.model.StoreName;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TransactionError;
+import io.twofold.runtime.process.Waiting;
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -253,7 +256,9 @@ class TokenIsolationTest {
       String origin = body == null ? "https://get.invalid" : "https://post.invalid";
       assertThat(cluster.sendHttp(HOST, null, "/v1/tables", body, "Origin", origin).statusCode())
           .isEqualTo(403);
-      assertThat(auditDirectory.resolve("refusals.jsonl")).content().contains(origin);
+      File refusals = auditDirectory.resolve("refusals.jsonl").toFile();
+      Waiting.waitUntil(Duration.ofSeconds(30), () -> contentOf(refusals).contains(origin));
+      assertThat(refusals).content().contains(origin);
     }
     assertThat(auditDirectory.resolve("calls.jsonl"))
         .content()

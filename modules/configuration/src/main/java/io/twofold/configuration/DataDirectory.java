@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /** A node's data directory, as the commands that prepare a new cluster see it. */
 public record DataDirectory(Path path, ClusterConfig config, NodeConfig node) {
-  public static final String CHECKPOINT_DIRECTORY = "checkpoints";
+  public static final String CHECKPOINT_DIRECTORY = Disk.CHECKPOINT_DIRECTORY;
 
   private static final Logger logger = LoggerFactory.getLogger(DataDirectory.class);
 

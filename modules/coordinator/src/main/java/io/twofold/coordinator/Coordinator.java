@@ -189,7 +189,7 @@ public final class Coordinator {
 
   /** Returns whether {@code work} is bound to a catalog under which it may commit. */
   boolean admits(Work work) {
-    return minCatalogVersion.admits(work)
+    return minCatalogVersion.admitsUnaffected(work)
         && (!feed.isEnabled()
             || !work.hasUnrecordedWrites()
             || feed.admitsUnrecordedWrites(work.catalogVersion()));

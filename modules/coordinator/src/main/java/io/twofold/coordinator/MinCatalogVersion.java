@@ -23,6 +23,7 @@ final class MinCatalogVersion {
 
   private final ReplicatedStore store;
   private final Supplier<Catalog> localCatalog;
+  private final CatalogHistory history = new CatalogHistory();
   private long minVersion;
   private long indexedVersion = -1;
   private Map<Integer, TableSchema> schemasById = Map.of();
@@ -43,6 +44,15 @@ final class MinCatalogVersion {
 
   boolean admits(Work work) {
     return work.catalogVersion() >= minVersion || work.isEmpty();
+  }
+
+  /** Like {@link #admits}, and also true if no change since its binding affects {@code work}. */
+  boolean admitsUnaffected(Work work) {
+    Catalog catalog = localCatalog.get();
+    history.recordCatalog(catalog);
+    return admits(work)
+        || (catalog.version() >= minVersion
+            && history.areUnchangedSince(work.catalogVersion(), work.storeIds()));
   }
 
   /**
@@ -103,6 +113,7 @@ final class MinCatalogVersion {
   }
 
   private void storeFence(long version, Runnable onDurable) {
+    history.recordCatalog(localCatalog.get());
     minVersion = Math.max(minVersion, version);
     store.getDependencies().recordCatalogVersion(minVersion);
     store.put(KEY, new ByteWriter().writeVarint(minVersion).toByteArray());

@@ -22,7 +22,7 @@ import java.util.TreeMap;
  * @param parts for each shard: its code, whether it is written to, the length of what follows, and
  *     its list of {@link Command}s in request order
  * @param storeIds the ids of the tables and collections that a step of an interactive transaction
- *     names
+ *     names, or a one-shot request that is bound again; otherwise empty
  * @param groupKey equal for the requests that {@link WriteGroups} may join, if they {@link
  *     #canJoinGroup}
  * @param rowKeys the shard code and group key of each row that a one-shot write locks exclusively,

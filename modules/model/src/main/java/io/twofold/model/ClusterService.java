@@ -2,6 +2,7 @@ package io.twofold.model;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -74,4 +75,12 @@ public interface ClusterService {
 
   /** Deletes the results that a resend of {@code id} would repeat. The id keeps its outcome. */
   CompletableFuture<Void> forgetResults(String id);
+
+  /**
+   * Completes, once each event loop of the serving node has run, with the reason why that node
+   * cannot work. A client's connection has no node of its own.
+   */
+  default CompletableFuture<Optional<String>> findNodeFault() {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
 }

@@ -37,6 +37,9 @@ public record ClusterStatus(
   public static final String LOSS_WARNING =
       "the cluster lacks commits that its archive has, as on old disks, so it serves no transaction. Restore the archive, or accept the loss with `twofold archive stop` or by starting an archive at another location";
 
+  /** The start of the warning by which peers learn that a node cannot write. */
+  public static final String STALLED_DISK_WARNING = "it cannot write to its disk: ";
+
   /** A node's warning for some minutes after it has run a recovery without the archive's check. */
   public static final String UNREAD_ARCHIVE_WARNING =
       "`cluster recover` could not read the archive, so it did not check that the remaining nodes have every archived commit";
@@ -290,6 +293,18 @@ public record ClusterStatus(
   }
 
   /** Returns the names of the nodes whose disks have no space for new data. */
+  /** Returns the nodes that have a volume whose writes hang or fail. */
+  public List<String> listStalledNodes() {
+    return nodes.stream()
+        .filter(node -> hasStalledDisk(node.warnings))
+        .map(NodeStatus::name)
+        .toList();
+  }
+
+  public static boolean hasStalledDisk(List<String> nodeWarnings) {
+    return nodeWarnings.stream().anyMatch(text -> text.startsWith(STALLED_DISK_WARNING));
+  }
+
   public List<String> listFullNodes() {
     return nodes.stream().filter(NodeStatus::full).map(NodeStatus::name).toList();
   }

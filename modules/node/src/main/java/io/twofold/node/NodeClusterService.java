@@ -23,6 +23,7 @@ import io.twofold.snapshot.cut.BackupDriver;
 import io.twofold.topology.Topology;
 import io.twofold.topology.metadata.ClusterMetadata;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -144,6 +145,11 @@ final class NodeClusterService implements ClusterService {
         .thenApply(catalog -> findShard(target, catalog))
         .exceptionallyCompose(_ -> getCatalog().thenApply(catalog -> findShard(target, catalog)))
         .thenApply(topology::getShardStatus);
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> findNodeFault() {
+    return topology.getHealth().getWatchdog().findFault();
   }
 
   @Override

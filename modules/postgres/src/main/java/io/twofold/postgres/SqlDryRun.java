@@ -48,8 +48,7 @@ final class SqlDryRun {
       return outcome;
     } finally {
       if (endsSession || (outcome == null && runsUserCode)) {
-        // A pooler discards a session whose client leaves within a transaction.
-        session.close();
+        session.terminate();
       } else if (session.isPooled()) {
         copy.dropCopy();
       }

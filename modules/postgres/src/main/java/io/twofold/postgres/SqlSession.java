@@ -352,6 +352,19 @@ public final class SqlSession implements AutoCloseable {
     }
   }
 
+  /** Like {@link #close}, and ends the server's session too, which a pooler could reuse. */
+  void terminate() {
+    if (isPooled()) {
+      // The chained transaction keeps the pooler on this session, also after an error.
+      try (Statement statement = connection.createStatement()) {
+        statement.execute("ROLLBACK AND CHAIN; SELECT pg_terminate_backend(pg_backend_pid())");
+      } catch (SQLException _) {
+        // The server reports the termination as an error.
+      }
+    }
+    close();
+  }
+
   @Override
   public void close() {
     try {

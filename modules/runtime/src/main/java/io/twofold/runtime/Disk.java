@@ -2,6 +2,7 @@ package io.twofold.runtime;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A directory tree with blocking operations, for use on worker threads and during start-up.
@@ -10,6 +11,15 @@ import java.util.List;
  * and creations, renames and deletions after {@link #syncDirectory}.
  */
 public interface Disk {
+  String LOG_DIRECTORY = "log";
+  String CHECKPOINT_DIRECTORY = "checkpoints";
+
+  /** The directories that a node must write, each of which may be a volume of its own. */
+  List<String> VOLUME_DIRECTORIES = List.of("", LOG_DIRECTORY, CHECKPOINT_DIRECTORY, "metadata");
+
+  /** What {@code mkfs} leaves in the root directory of a new volume. No listing includes it. */
+  String LOST_AND_FOUND = "lost+found";
+
   /** Returns whether {@code exception} reports a full file system or an exhausted quota. */
   static boolean isNoSpaceError(IOException exception) {
     return Errno.ENOSPC.matchesMessage(exception.getMessage())
@@ -37,7 +47,14 @@ public interface Disk {
 
   void syncDirectory(String directory) throws IOException;
 
-  long getUsableBytes() throws IOException;
+  /** Returns the free space of the volume that holds {@code directory}, or would hold it. */
+  long getUsableBytes(String directory) throws IOException;
+
+  /**
+   * Starts a synced write to the volume of {@code directory}, and does not block. A lack of space
+   * counts as success. The caller starts one probe of a directory at a time.
+   */
+  CompletableFuture<?> probeVolume(String directory);
 
   /** Runs a step of the node's start. A real disk repeats it while it fails for lack of space. */
   default <T> T runStartStep(NoSpaceRetry.Step<T> step) throws IOException {

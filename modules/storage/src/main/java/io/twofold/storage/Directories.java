@@ -2,6 +2,7 @@ package io.twofold.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.runtime.Disk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -41,7 +42,7 @@ public final class Directories {
     sync(directory);
   }
 
-  /** Makes a tree durable, except entries that this process may not read, such as lost+found. */
+  /** Makes a tree durable, except entries that this process may not read. */
   public static void syncRecursively(Path path) throws IOException {
     if (Files.isReadable(path) && (Files.isDirectory(path) || Files.isRegularFile(path))) {
       for (Path entry : list(path)) {
@@ -51,8 +52,17 @@ public final class Directories {
     }
   }
 
-  /** Returns the entries of a directory in name order, or none if it is absent. */
+  /**
+   * Returns the entries of a directory in name order, or none if it is absent. Omits the {@code
+   * lost+found} of a volume.
+   */
   public static List<Path> list(Path directory) throws IOException {
+    return listAll(directory).stream()
+        .filter(entry -> !entry.endsWith(Disk.LOST_AND_FOUND))
+        .toList();
+  }
+
+  private static List<Path> listAll(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       return List.of();
     }
@@ -72,7 +82,7 @@ public final class Directories {
   /** Deletes a tree, if it exists, without following symbolic links. */
   public static void deleteRecursively(Path path) throws IOException {
     if (!Files.isSymbolicLink(path)) {
-      for (Path entry : list(path)) {
+      for (Path entry : listAll(path)) {
         deleteRecursively(entry);
       }
     }

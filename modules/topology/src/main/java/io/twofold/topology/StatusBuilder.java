@@ -193,7 +193,7 @@ public final class StatusBuilder {
               Set<Integer> impairedIds = impairedIdsByShard.getOrDefault(shard, Set.of());
               List<Integer> replicas = metadata.getReplicas(shard);
               return replicas.stream()
-                      .filter(nodeId -> peers.isReachable(nodeId) && !impairedIds.contains(nodeId))
+                      .filter(nodeId -> peers.isUsable(nodeId) && !impairedIds.contains(nodeId))
                       .count()
                   - (replicas.size() / 2 + 1);
             })

@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,8 @@ public final class SimulatedDisk implements Disk {
   private final NavigableMap<String, SimulatedFile> files = new TreeMap<>();
   private final NavigableMap<String, SimulatedFile> durableFiles = new TreeMap<>();
   private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
+  private final Map<String, Long> usableBytesByVolume = new TreeMap<>();
+  private final Map<String, CompletableFuture<Void>> hungProbes = new TreeMap<>();
   private long capacityBytes = 1L << 40;
   private boolean failingNextSync;
   private @Nullable Runnable scheduledCrash;
@@ -100,8 +103,27 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public long getUsableBytes(String directory) {
+    return usableBytesByVolume.getOrDefault(directory, getUsableBytes());
+  }
+
   public long getUsableBytes() {
     return Math.max(0, capacityBytes - getUsedBytes());
+  }
+
+  /** Makes {@code directory} report the free space of a volume of its own. */
+  public void setVolumeUsableBytes(String directory, long byteCount) {
+    usableBytesByVolume.put(directory, byteCount);
+  }
+
+  @Override
+  public CompletableFuture<?> probeVolume(String directory) {
+    return hungProbes.getOrDefault(directory, CompletableFuture.allOf());
+  }
+
+  /** Keeps the probes of {@code directory} pending until {@link #clearFaults}. */
+  public void hangProbes(String directory) {
+    hungProbes.putIfAbsent(directory, new CompletableFuture<>());
   }
 
   public long getUsedBytes() {
@@ -122,8 +144,11 @@ public final class SimulatedDisk implements Disk {
     failingNextSync = true;
   }
 
-  /** Removes the capacity limit and cancels a pending sync failure or crash. */
+  /** Removes the capacity limits, ends hangs, and cancels a pending sync failure or crash. */
   public void clearFaults() {
+    usableBytesByVolume.clear();
+    hungProbes.values().forEach(probe -> probe.complete(null));
+    hungProbes.clear();
     capacityBytes = 1L << 40;
     failingNextSync = false;
     cancelScheduledCrash();

@@ -37,6 +37,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Validates a client request and encodes it for its coordinator shard. Thread-safe. */
@@ -223,6 +224,15 @@ final class RequestBinder {
     String id = request.id().isPresent() ? readId(request) : null;
     int timeoutMs = computeRemainingMs(request, call);
     Work work = bindWork(id, request, catalog, call, memoryReserver);
+    if (call.isCatalogFetched) {
+      // A fence may have refused it, and admits it next time if its stores are unchanged (R261).
+      work =
+          work.withStoreIds(
+              IntStream.range(0, request.getOperationCount())
+                  .mapToObj(index -> request.readOperation(index).getStoreId(catalog))
+                  .distinct()
+                  .toList());
+    }
     return new CoordinatorRequest.OneShot(
         work.writes() ? id : null,
         timeoutMs,

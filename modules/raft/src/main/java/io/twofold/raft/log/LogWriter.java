@@ -261,7 +261,7 @@ final class LogWriter {
       // Another program may have freed space since the write.
       if (Disk.isNoSpaceError(e)
           || space.hasReached(DiskLevel.FULL)
-          || runtime.disk().getUsableBytes() < bytes.limit()) {
+          || runtime.disk().getUsableBytes(Segment.DIRECTORY) < bytes.limit()) {
         return false;
       }
       throw e;

@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
  * @param capacity the pre-written size; a frame that does not fit extends the file
  */
 record Segment(long sequence, DiskFile file, long capacity) {
-  static final String DIRECTORY = "log";
+  static final String DIRECTORY = Disk.LOG_DIRECTORY;
   private static final Pattern FILE_NAME = Pattern.compile("(\\d{12})\\.wal");
 
   static Segment open(Disk disk, long sequence) throws IOException {

@@ -199,15 +199,26 @@ final class SpaceManager {
   }
 
   private void updateDiskLevel() throws IOException {
-    long usableBytes = disk.getUsableBytes();
-    long requiredBytes = diskReserve + workspaceBytes.getAsLong();
+    long checkpointWorkspaceBytes = workspaceBytes.getAsLong();
+    // The bytes of the volume with the least to spare. Only that of the checkpoints needs
+    // workspace.
+    long usableBytes = disk.getUsableBytes(Disk.CHECKPOINT_DIRECTORY);
+    long requiredBytes = diskReserve + checkpointWorkspaceBytes;
+    long minUsableBytes = usableBytes;
+    for (String directory : Disk.VOLUME_DIRECTORIES) {
+      minUsableBytes = Math.min(minUsableBytes, disk.getUsableBytes(directory));
+    }
+    if (minUsableBytes < usableBytes - checkpointWorkspaceBytes) {
+      usableBytes = minUsableBytes;
+      requiredBytes = diskReserve;
+    }
     headroomBytes = Math.max(0, usableBytes - (requiredBytes - diskReserve / 2));
     remainingGracePolls =
         usableBytes < requiredBytes + diskReserve
             ? RECLAMATION_GRACE_POLLS
             : Math.max(0, remainingGracePolls - 1);
     DiskLevel level;
-    if (usableBytes < diskReserve / 2) {
+    if (minUsableBytes < diskReserve / 2) {
       level = DiskLevel.EXHAUSTED;
     } else if (usableBytes < requiredBytes) {
       level = DiskLevel.FULL;

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** A data directory, which other processes may use too unless it is locked. */
@@ -31,17 +32,12 @@ public final class SystemDisk implements Disk, AutoCloseable {
   private static final Set<String> DIRECT_FILE_SYSTEMS = Set.of("ext4", "xfs");
 
   private final Path root;
-  private final FileStore fileStore;
   private final FileChannel lockFile;
-
-  /** Differs from {@link #fileStore} if the log has a volume of its own. */
-  private volatile FileStore logFileStore;
+  private final VolumeProber prober = new VolumeProber();
 
   public SystemDisk(Path directory) throws IOException {
     root = directory.toAbsolutePath();
     createDirectories(root);
-    fileStore = Files.getFileStore(root);
-    logFileStore = fileStore;
     lockFile = FileChannel.open(root.resolve(LOCK_FILE_NAME), CREATE, WRITE);
   }
 
@@ -71,9 +67,7 @@ public final class SystemDisk implements Disk, AutoCloseable {
   @Override
   public DiskFile openLog(String path) throws IOException {
     DiskFile file = open(path);
-    // A FileStore queries the path that it was created for, and log files are renamed and deleted.
     FileStore store = Files.getFileStore(requireNonNull(root.resolve(path).getParent()));
-    logFileStore = store;
     return DIRECT_FILE_SYSTEMS.contains(store.type())
             && store.getBlockSize() == DirectFile.BLOCK_BYTES
         ? new DirectFile(file, root.resolve(path))
@@ -87,7 +81,11 @@ public final class SystemDisk implements Disk, AutoCloseable {
       return List.of();
     }
     try (Stream<Path> children = Files.list(path)) {
-      return children.map(child -> path.relativize(child).toString()).sorted().toList();
+      return children
+          .map(child -> path.relativize(child).toString())
+          .filter(name -> !name.equals(LOST_AND_FOUND))
+          .sorted()
+          .toList();
     }
   }
 
@@ -118,12 +116,19 @@ public final class SystemDisk implements Disk, AutoCloseable {
   }
 
   @Override
-  public long getUsableBytes() throws IOException {
-    return Math.min(fileStore.getUsableSpace(), logFileStore.getUsableSpace());
+  public long getUsableBytes(String directory) {
+    Path path = root.resolve(directory);
+    return (Files.isDirectory(path) ? path : root).toFile().getUsableSpace();
+  }
+
+  @Override
+  public CompletableFuture<?> probeVolume(String directory) {
+    return prober.startProbe(root.resolve(directory));
   }
 
   @Override
   public void close() throws IOException {
+    prober.close();
     lockFile.close();
   }
 

@@ -165,7 +165,8 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     return start(options, JvmMemory.planEmbeddedNode(options.settings, 1), haltHandler);
   }
 
-  private static SystemRuntime start(
+  /** As {@link #start(Options, Consumer)}, with the node's own {@code memory} plan. */
+  public static SystemRuntime start(
       Options options, MemoryPlan memory, Consumer<Throwable> haltHandler) throws IOException {
     SystemRuntime runtime = new SystemRuntime(options, memory, haltHandler);
     runtime.scheduler.getThreads().forEach(loopThread -> loopThread.thread.start());

@@ -24,7 +24,7 @@ class SystemDiskTest {
     try (SystemDisk disk = new SystemDisk(directory);
         DiskFile file = disk.openLog("log/file")) {
       assertThat(file).isNotInstanceOf(DirectFile.class);
-      assertThat(disk.getUsableBytes())
+      assertThat(disk.getUsableBytes("log"))
           .isLessThanOrEqualTo(Files.getFileStore(volume).getTotalSpace());
     } finally {
       Files.deleteIfExists(volume.resolve("file"));
@@ -39,7 +39,21 @@ class SystemDiskTest {
       disk.openLog("log/spare").close();
       disk.delete("log/spare");
 
-      assertThat(disk.getUsableBytes()).isPositive();
+      assertThat(disk.getUsableBytes("log")).isPositive();
+    }
+  }
+
+  @Test
+  void probeLeavesNoFileAndListingOmitsLostAndFound(@TempDir Path directory) throws IOException {
+    Path lostAndFound = Files.createDirectories(directory.resolve("log/lost+found"));
+    try (SystemDisk disk = new SystemDisk(directory)) {
+      disk.probeVolume("log").join();
+      disk.probeVolume("log").join();
+      disk.probeVolume("absent").join();
+
+      assertThat(disk.list("log")).isEmpty();
+      assertThat(lostAndFound.getParent().toFile().list()).containsExactly("lost+found");
+      assertThat(directory.resolve("absent")).doesNotExist();
     }
   }
 

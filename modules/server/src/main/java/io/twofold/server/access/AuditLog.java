@@ -8,7 +8,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,7 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes one JSON object for each administrative call, each result of one, and each refusal.
- * Refusals have their own logger, so that a flood of them cannot displace a call. Thread-safe.
+ * Refusals have their own logger and writer, so that a flood of them cannot displace a call. No
+ * caller blocks on a file. Thread-safe.
  */
 public final class AuditLog {
   public static final String CALL_LOGGER_NAME = "twofold.audit.calls";
@@ -26,6 +32,8 @@ public final class AuditLog {
   private static final Logger REFUSALS = LoggerFactory.getLogger(REFUSAL_LOGGER_NAME);
   private static final int MAX_TEXT_CHARS = 2_000;
   private static final int MAX_REFUSALS_PER_SECOND = 20;
+  private static final int MAX_QUEUED_ENTRY_COUNT = 4_096;
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration REPETITION_INTERVAL = Duration.ofMinutes(1);
 
   /**
@@ -45,43 +53,99 @@ public final class AuditLog {
   }
 
   private final Supplier<Instant> clock;
+  private final Duration writeTimeout;
+  private final Executor callWriter;
+  private final Executor refusalWriter;
   private final Map<Repetition, Instant> lastTimesByRepetition = new HashMap<>();
   private final Map<@Nullable String, RefusalCounter> countersByTokenName = new HashMap<>();
   private long callCount;
 
   public AuditLog(Supplier<Instant> clock) {
+    this(clock, WRITE_TIMEOUT, createWriter("audit-calls"), createWriter("audit-refusals"));
+  }
+
+  /** Each writer runs its tasks in order, and may discard them. */
+  public AuditLog(
+      Supplier<Instant> clock, Duration writeTimeout, Executor callWriter, Executor refusalWriter) {
     this.clock = clock;
+    this.writeTimeout = writeTimeout;
+    this.callWriter = callWriter;
+    this.refusalWriter = refusalWriter;
   }
 
-  /** Records a call before it runs, and returns its number. */
-  synchronized long recordCall(Origin origin, String callName, String details) {
-    CALLS.info(
-        "{}",
-        createEntry(origin, "call")
-            .put("number", ++callCount)
-            .put("call", callName)
-            .put("details", truncateText(details)));
-    return callCount;
+  /** Its thread ends when it is idle, so it needs no shutdown. */
+  private static Executor createWriter(String threadName) {
+    return new ThreadPoolExecutor(
+        0,
+        1,
+        1,
+        TimeUnit.MINUTES,
+        new LinkedBlockingQueue<>(MAX_QUEUED_ENTRY_COUNT),
+        Thread.ofPlatform().name(threadName).daemon().factory(),
+        new ThreadPoolExecutor.DiscardPolicy());
   }
 
-  void recordResult(Origin origin, long callNumber, @Nullable TransactionError error) {
+  /**
+   * Records a call, and completes with its number once it may run. Fails if the entry is not
+   * written in time.
+   */
+  synchronized CompletableFuture<Long> recordCall(Origin origin, String callName, String details) {
+    long number = ++callCount;
+    return writeCallEntry(
+            createEntry(origin, "call")
+                .put("number", number)
+                .put("call", callName)
+                .put("details", truncateText(details)))
+        .thenApply(
+            isWritten -> {
+              if (isWritten) {
+                return number;
+              }
+              TwofoldException refusal =
+                  TwofoldException.unavailable(
+                      "this node could not write its audit log within %d ms, so the call did not run; use another node"
+                          .formatted(writeTimeout.toMillis()));
+              var _ = recordResult(origin, number, refusal.getError());
+              throw refusal;
+            });
+  }
+
+  CompletableFuture<?> recordResult(
+      Origin origin, long callNumber, @Nullable TransactionError error) {
     ObjectNode entry = createEntry(origin, error == null ? "success" : "failure");
     entry.put("number", callNumber);
-    CALLS.info("{}", error == null ? entry : addError(entry, error));
+    return writeCallEntry(error == null ? entry : addError(entry, error));
+  }
+
+  /** Completes with whether {@code entry} was written within the timeout. */
+  private CompletableFuture<Boolean> writeCallEntry(ObjectNode entry) {
+    return CompletableFuture.supplyAsync(
+            () -> {
+              CALLS.info("{}", entry);
+              return true;
+            },
+            callWriter)
+        // A timeout must not cancel the write.
+        .copy()
+        .completeOnTimeout(false, writeTimeout.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   /** Runs {@code call} between {@link #recordCall} and {@link #recordResult}. */
   <T> CompletableFuture<T> runCall(
       Origin origin, String callName, String details, Supplier<CompletableFuture<T>> call) {
-    long number = recordCall(origin, callName, details);
-    return CompletableFuture.completedFuture(null)
-        .thenCompose(_ -> call.get())
-        .whenComplete(
-            (_, failure) ->
-                recordResult(
-                    origin,
-                    number,
-                    failure == null ? null : Session.toTwofoldException(failure).getError()));
+    return recordCall(origin, callName, details)
+        .thenCompose(
+            number -> {
+              CompletableFuture<T> result = CompletableFuture.allOf().thenCompose(_ -> call.get());
+              return result
+                  .handle(
+                      (_, failure) ->
+                          failure == null
+                              ? Optional.<TransactionError>empty()
+                              : Optional.of(Session.toTwofoldException(failure).getError()))
+                  .thenCompose(error -> recordResult(origin, number, error.orElse(null)))
+                  .thenCompose(_ -> result);
+            });
   }
 
   /** Records one of the many calls of a long command, at most once a minute for each token. */
@@ -92,7 +156,7 @@ public final class AuditLog {
     if (lastTime == null
         || Duration.between(lastTime, now).abs().compareTo(REPETITION_INTERVAL) >= 0) {
       lastTimesByRepetition.put(repetition, now);
-      recordCall(origin, callName, "");
+      var _ = recordCall(origin, callName, "");
     }
   }
 
@@ -109,7 +173,8 @@ public final class AuditLog {
       counter.omittedCount++;
     } else {
       ObjectNode entry = addError(createEntry(origin, "refusal"), refusal.getError());
-      REFUSALS.info("{}", entry.put("omitted_count", counter.omittedCount));
+      entry.put("omitted_count", counter.omittedCount);
+      refusalWriter.execute(() -> REFUSALS.info("{}", entry));
       counter.loggedCount++;
       counter.omittedCount = 0;
     }

@@ -129,7 +129,8 @@ public final class Session {
           requireChangeToken(disable.token());
         }
         if (required == Permission.ADMIN) {
-          auditFeedChange(call, request);
+          startFeedChange(call, request, caller);
+          return;
         }
       }
       call.setOwner(caller.ownerId(), caller.permission() == Permission.ADMIN);
@@ -175,14 +176,27 @@ public final class Session {
     return services.auditLog().recordRefusal(grant.getOrigin(), refusal);
   }
 
-  private void auditFeedChange(SessionCall call, Request request) {
+  private void startFeedChange(SessionCall call, Request request, Caller caller) {
     String callName = request instanceof Request.EnableFeed ? "enable_feed" : "disable_feed";
-    long number = services.auditLog().recordCall(grant.getOrigin(), callName, "");
-    call.setReplyFilter(
-        reply -> {
-          services.auditLog().recordResult(grant.getOrigin(), number, reply.error());
-          return reply;
-        });
+    AuditLog auditLog = services.auditLog();
+    call.setOwner(caller.ownerId(), true);
+    var _ =
+        auditLog
+            .recordCall(grant.getOrigin(), callName, "")
+            .thenAccept(
+                number -> {
+                  call.setReplyFilter(
+                      reply -> {
+                        var _ = auditLog.recordResult(grant.getOrigin(), number, reply.error());
+                        return reply;
+                      });
+                  services.transactions().start(call);
+                })
+            .exceptionally(
+                failure -> {
+                  call.complete(createFailureReply(null, toTwofoldException(failure)));
+                  return null;
+                });
   }
 
   private <T> CompletableFuture<T> runAdminCall(

@@ -17,7 +17,6 @@ import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.SchemaChange;
-import io.twofold.model.ServedHistory;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.RequestMemory;
@@ -207,8 +206,8 @@ final class Routes {
     add("POST", "/v1/archive/start", ArchiveRoutes::startArchive);
     add("POST", "/v1/archive/stop", ArchiveRoutes::stopArchive);
     add("POST", "/v1/archive/verify", ArchiveRoutes::verifyArchive);
-    add("GET", "/health", Routes::getHealth);
-    add("GET", "/ready", this::getReadiness);
+    add("GET", "/health", HealthRoutes::getHealth);
+    add("GET", "/ready", call -> HealthRoutes.getReadiness(call, identityCheck.history().get()));
     add("GET", "/metrics", call -> scrapeMetrics(call, meters));
     Dashboard.loadResponsesByPath()
         .forEach((path, file) -> add("GET", path, _ -> CompletableFuture.completedFuture(file)));
@@ -465,38 +464,6 @@ final class Routes {
   }
 
   /** Needs no credentials, because load balancers have none. */
-  private static CompletableFuture<Response> getHealth(HttpCall call) {
-    return call.services()
-        .cluster()
-        .getStatus()
-        .thenApply(
-            status ->
-                Response.ofJson(status.isHealthy() ? 200 : 503, StatusJson.encodeHealth(status)));
-  }
-
-  /** Unlike {@link #getHealth}, it is not affected by a shard that no node could serve either. */
-  private CompletableFuture<Response> getReadiness(HttpCall call) {
-    ServedHistory history = identityCheck.history().get();
-    boolean isMember = history.historyId() != null && !history.isNodeRemoved();
-    return call.services()
-        .cluster()
-        .getStatus()
-        .thenApply(
-            status -> {
-              boolean isReady =
-                  isMember
-                      && !status.isFromRemovedNode()
-                      && !status.refusesTransactions()
-                      && status.shards().stream().anyMatch(shard -> shard.leader() != null);
-              return Response.ofJson(
-                  isReady ? 200 : 503,
-                  RecordJson.encode(
-                      history.isNodeRemoved()
-                          ? new TreeMap<>(Map.of("ready", false, "removed", true))
-                          : Map.of("ready", isReady)));
-            });
-  }
-
   private static CompletableFuture<Response> scrapeMetrics(
       HttpCall call, PrometheusMeterRegistry meters) {
     call.openSession().requirePermission(Permission.READ);

@@ -10,6 +10,7 @@ import io.twofold.model.UpgradeStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Writes the status of nodes and shards. */
@@ -83,15 +84,19 @@ public final class StatusJson {
     json.writeStringField("split_failure", splits.failure());
   }
 
-  public static JsonOutput encodeHealth(ClusterStatus status) {
+  public static JsonOutput encodeHealth(ClusterStatus status, Optional<String> nodeFault) {
     return JsonOutput.ofObject(
         json -> {
-          json.writeBooleanField("healthy", status.isHealthy());
+          json.writeBooleanField("healthy", status.isHealthy() && nodeFault.isEmpty());
+          if (nodeFault.isPresent()) {
+            json.writeStringField("node_fault", nodeFault.get());
+          }
           json.writeBooleanField("serving", status.isServing() && !status.refusesTransactions());
           JsonOutput.writeStringsField(
               json, "shards_without_leader", listShards(status, shard -> shard.leader() == null));
           JsonOutput.writeStringsField(
               json, "stalled_shards", listShards(status, ClusterStatus.ShardStatus::isStalled));
+          JsonOutput.writeStringsField(json, "stalled_nodes", status.listStalledNodes());
           JsonOutput.writeStringsField(json, "full_nodes", status.listFullNodes());
           JsonOutput.writeStringsField(
               json, "full_shards", status.listFullShards().stream().map(String::valueOf).toList());

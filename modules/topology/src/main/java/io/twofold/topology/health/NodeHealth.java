@@ -24,6 +24,7 @@ public final class NodeHealth {
   private final EventLoop loop;
   private final PeerDirectory peers;
   private final LinkMonitor links;
+  private final NodeWatchdog watchdog;
   private final Runnable onChanged;
   private final Set<CommitProbe> localLeaderships = new LinkedHashSet<>();
   private final Map<ShardId, Heartbeat.Warning> localWarnings = new ConcurrentSkipListMap<>();
@@ -55,6 +56,7 @@ public final class NodeHealth {
     this.loop = runtime.loops().getFirst();
     this.peers = peers;
     this.links = runtime.getLinks();
+    this.watchdog = new NodeWatchdog(runtime);
     this.onChanged = onChanged;
     this.databaseReports = new DatabaseReports(runtime.meters(), () -> loop.execute(onChanged));
     this.databaseReachability =
@@ -81,6 +83,10 @@ public final class NodeHealth {
 
   public boolean isReachable(int nodeId) {
     return peers.isReachable(nodeId);
+  }
+
+  public NodeWatchdog getWatchdog() {
+    return watchdog;
   }
 
   public LinkMonitor getLinks() {
@@ -156,7 +162,10 @@ public final class NodeHealth {
 
   /** Returns whether this node's leaders fail at work that those of another node would complete. */
   public boolean declinesLeadership() {
-    return isShortOfSpace || databaseReachability.isCutOff() || links.isCutOff();
+    return isShortOfSpace
+        || watchdog.findDiskFault().isPresent()
+        || databaseReachability.isCutOff()
+        || links.isCutOff();
   }
 
   /** Sets the call that succeeds if this node reaches the database with a given first shard. */
@@ -193,6 +202,7 @@ public final class NodeHealth {
   /** Called on the first loop. */
   public void onHeartbeatInterval() {
     localLeaderships.forEach(CommitProbe::onHeartbeatInterval);
+    watchdog.onHeartbeatInterval();
     links.onHeartbeatInterval();
     backoff.onInterval(links.isSlow(), localLeaderships.size(), loop.nowMs());
     databaseReachability.onHeartbeatInterval(loop.nowMs(), databaseReports.listReports());
@@ -203,6 +213,7 @@ public final class NodeHealth {
       long incarnation, long metadataVersion, List<String> otherWarnings) {
     List<String> warnings = new ArrayList<>(credentialWarnings);
     warnings.addAll(databaseWarningSource.get());
+    watchdog.findDiskFault().ifPresent(warnings::add);
     if (isShortOfSpace) {
       warnings.add("its disk is full: delete or drop data, or add space");
     }

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class PeerDirectory {
   private static final int UNREACHABLE_AFTER_INTERVALS = 5;
 
-  private record Peer(@Nullable Heartbeat heartbeat, long interval) {}
+  /** {@code usableInterval} is that of the last heartbeat without a stalled disk. */
+  private record Peer(@Nullable Heartbeat heartbeat, long interval, long usableInterval) {}
 
   private record ReceivedState(ClusterStatus.DatabaseState state, long interval) {}
 
@@ -30,11 +31,15 @@ public final class PeerDirectory {
 
   /** Begins to count a node's silence, unless that has begun already. */
   public void addNode(int nodeId) {
-    peers.putIfAbsent(nodeId, new Peer(null, intervalCount.get()));
+    peers.putIfAbsent(nodeId, new Peer(null, intervalCount.get(), intervalCount.get()));
   }
 
   public void onHeartbeat(int nodeId, Heartbeat heartbeat) {
-    peers.put(nodeId, new Peer(heartbeat, intervalCount.get()));
+    long interval = intervalCount.get();
+    Peer previous = hasStalledDisk(heartbeat) ? peers.get(nodeId) : null;
+    peers.put(
+        nodeId,
+        new Peer(heartbeat, interval, previous == null ? interval : previous.usableInterval));
     for (DatabaseReports.Report report : heartbeat.databases()) {
       lastDatabaseStates.put(
           report.shard(), new ReceivedState(report.state(), intervalCount.get()));
@@ -149,8 +154,19 @@ public final class PeerDirectory {
     return heartbeat != null && heartbeat.isWarmingUp();
   }
 
-  public long getSilenceMs(int nodeId) {
+  /** Returns whether a node is reachable and can write (R260). */
+  public boolean isUsable(int nodeId) {
+    Heartbeat heartbeat = findHeartbeat(nodeId);
+    return heartbeat != null && !hasStalledDisk(heartbeat);
+  }
+
+  private static boolean hasStalledDisk(Heartbeat heartbeat) {
+    return ClusterStatus.hasStalledDisk(heartbeat.nodeWarnings());
+  }
+
+  /** Returns for how long a node has been silent or unable to write. */
+  public long getOutageMs(int nodeId) {
     Peer peer = peers.get(nodeId);
-    return peer == null ? 0 : (intervalCount.get() - peer.interval) * Heartbeat.INTERVAL_MS;
+    return peer == null ? 0 : (intervalCount.get() - peer.usableInterval) * Heartbeat.INTERVAL_MS;
   }
 }

@@ -31,12 +31,17 @@ public record LegacyDirectory(Disk disk, ClusterConfig config, int nodeId) {
    */
   public ClusterIdentity inferClusterIdentity(ClusterIdentity emptyClusterIdentity)
       throws IOException {
-    if (!disk.list("log").isEmpty() || !disk.list("metadata").isEmpty()) {
+    if (hasEntry("log", ".*\\.wal") || hasEntry("metadata", "[^.].*")) {
       return applyUpgradeId(emptyClusterIdentity.withUnconfirmedLegacy(nodeId));
     }
-    return disk.list("checkpoints").isEmpty()
-        ? emptyClusterIdentity
-        : emptyClusterIdentity.withBackup(ClusterIdentity.LEGACY);
+    return hasEntry("checkpoints", "(metadata|coordinator|row|document).*")
+        ? emptyClusterIdentity.withBackup(ClusterIdentity.LEGACY)
+        : emptyClusterIdentity;
+  }
+
+  /** A new volume may hold entries of its file system, such as {@code .snapshot}. */
+  private boolean hasEntry(String directory, String namePattern) throws IOException {
+    return disk.list(directory).stream().anyMatch(name -> name.matches(namePattern));
   }
 
   /** Checks what needs no peer. {@link LegacyHistory} tells similar clusters apart. */

@@ -87,8 +87,7 @@ final class MoveTargets {
         Placement.getZoneLimit(metadata.members(), shard.role(), metadata.getReplicaCount());
     return candidates.stream()
         .filter(node -> !voters.contains(node.id()))
-        .filter(
-            node -> peers.isReachable(node.id()) && zoneLimit.permitsAddition(voters, node.id()))
+        .filter(node -> peers.isUsable(node.id()) && zoneLimit.permitsAddition(voters, node.id()))
         .min(
             Comparator.comparingInt((NodeConfig node) -> zoneLimit.countInZoneOf(node.id(), voters))
                 .thenComparing(node -> !placement.getEventualReplicas().contains(node.id()))

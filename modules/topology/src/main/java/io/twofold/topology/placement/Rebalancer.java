@@ -75,8 +75,8 @@ public final class Rebalancer {
     int nodeId = member.id();
     return switch (member.state()) {
       case ACTIVE ->
-          peers.getSilenceMs(nodeId) > deadNodeTimeoutMs ? NodeState.DEAD : NodeState.ACTIVE;
-      case DEAD -> peers.isReachable(nodeId) ? NodeState.ACTIVE : NodeState.DEAD;
+          peers.getOutageMs(nodeId) > deadNodeTimeoutMs ? NodeState.DEAD : NodeState.ACTIVE;
+      case DEAD -> peers.isUsable(nodeId) ? NodeState.ACTIVE : NodeState.DEAD;
       case LEAVING ->
           metadata.placement().values().stream()
                   .anyMatch(placement -> placement.getHolders().contains(nodeId))
@@ -104,7 +104,7 @@ public final class Rebalancer {
     // Shards that lack a replica go first.
     candidates.sort(
         Comparator.comparing(
-            shard -> metadata.getReplicas(shard).stream().allMatch(peers::isReachable)));
+            shard -> metadata.getReplicas(shard).stream().allMatch(peers::isUsable)));
     ClusterMetadata result = metadata;
     for (ShardId shard : candidates) {
       ShardPlacement placement = metadata.getPlacement(shard);
@@ -116,7 +116,7 @@ public final class Rebalancer {
       }
       ShardPlacement started = placement.startMove(metadata.version() + 1, voters);
       if (started.getHolders().stream()
-          .filter(peers::isReachable)
+          .filter(peers::isUsable)
           .allMatch(
               nodeId -> moveCounts.getOrDefault(nodeId, 0) < getMoveLimit(nodeId, metadata))) {
         started.getHolders().forEach(nodeId -> moveCounts.merge(nodeId, 1, Integer::sum));
@@ -162,6 +162,6 @@ public final class Rebalancer {
   }
 
   private List<Integer> listUnreachable(List<Integer> nodeIds) {
-    return nodeIds.stream().filter(nodeId -> !peers.isReachable(nodeId)).toList();
+    return nodeIds.stream().filter(nodeId -> !peers.isUsable(nodeId)).toList();
   }
 }

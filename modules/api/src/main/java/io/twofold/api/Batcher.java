@@ -1,5 +1,8 @@
 package io.twofold.api;
 
+import java.util.concurrent.TimeUnit;
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
 import io.grpc.netty.shaded.io.netty.channel.SingleThreadEventLoop;
 import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
 import io.twofold.model.Limits;
@@ -15,7 +18,7 @@ import java.util.concurrent.locks.LockSupport;
  * Hands items from any thread to one I/O thread in batches.
  *
  * <p>At a low rate an item wakes the I/O thread at once. At a high rate that thread instead sleeps
- * for a {@link BatchInterval} after each pass over its sockets and this queue. Neither a producer
+ * for a {@link BatchInterval} after each pass that has found items. Neither a producer
  * nor an arriving packet then wakes it, and each read and write carries many requests.
  *
  * <p>Urgent items precede all others. An I/O thread has at most one batcher, whose owner bounds the
@@ -35,6 +38,9 @@ public final class Batcher<T> {
 
   private static final int MAX_ITEMS_PER_DRAIN = 4096;
 
+  /** A timer of an I/O thread fires up to this much late. */
+  private static final long SELECTOR_RESOLUTION_NANOS = 1_000_000;
+
   /** Runs on the I/O thread. */
   public interface Sink<T> {
     /** Handles a batch, which may be empty, and returns the number of streams that it wrote to. */
@@ -46,17 +52,18 @@ public final class Batcher<T> {
     }
   }
 
-  /** Both queues are guarded by {@code this}. */
+  /** The three queues are guarded by {@code this}. */
   private final Queue<T> items = new ArrayDeque<>();
 
   private final Queue<T> urgentItems = new ArrayDeque<>();
+  private final Queue<T> heldItems = new ArrayDeque<>();
   private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
 
   private final List<T> batch = new ArrayList<>();
   private final SingleThreadEventLoop ioThread;
   private final Sink<T> sink;
   private final BatchInterval interval = new BatchInterval(System.nanoTime());
-  private long passStartNanos = System.nanoTime();
+  private long passStartNanos;
 
   public Batcher(EventExecutor ioThread, Sink<T> sink) {
     this.ioThread = (SingleThreadEventLoop) ioThread;
@@ -84,6 +91,44 @@ public final class Batcher<T> {
     requestDrain();
   }
 
+  /** Like {@link #add}, for an item that waits for the next tick of a {@link TickSchedule}. */
+  public void addAtTick(T item, int periodMs) {
+    boolean isFirst;
+    synchronized (this) {
+      isFirst = heldItems.isEmpty();
+      heldItems.add(item);
+    }
+    if (isFirst) {
+      scheduleTick(periodMs);
+    }
+  }
+
+  private void scheduleTick(int periodMs) {
+    long delayNanos =
+        TickSchedule.computeDelay(
+            ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()),
+            TimeUnit.MILLISECONDS.toNanos(periodMs));
+    long tickNanos = System.nanoTime() + delayNanos;
+    try {
+      var _ =
+          ioThread.schedule(
+              () -> onTick(tickNanos), delayNanos - SELECTOR_RESOLUTION_NANOS, TimeUnit.NANOSECONDS);
+    } catch (RejectedExecutionException _) {
+      // The items stay queued for removeAll.
+    }
+  }
+
+  private void onTick(long tickNanos) {
+    LockSupport.parkNanos(tickNanos - System.nanoTime());
+    releaseHeldItems();
+    requestDrain();
+  }
+
+  private synchronized void releaseHeldItems() {
+    items.addAll(heldItems);
+    heldItems.clear();
+  }
+
   /** Has the sink called soon, even without an item. Thread-safe. */
   public void requestDrain() {
     if (!isDrainScheduled.get() && isDrainScheduled.compareAndSet(false, true)) {
@@ -98,6 +143,7 @@ public final class Batcher<T> {
   /** Removes the items that have not reached the sink, so that a closed owner can fail them. */
   public List<T> removeAll() {
     List<T> removedItems = new ArrayList<>();
+    releaseHeldItems();
     moveItems(removedItems, Integer.MAX_VALUE);
     return removedItems;
   }
@@ -116,21 +162,23 @@ public final class Batcher<T> {
   }
 
   private void drain() {
+    passStartNanos = System.nanoTime();
     moveItems(batch, MAX_ITEMS_PER_DRAIN);
     boolean isFull = batch.size() == MAX_ITEMS_PER_DRAIN;
+    boolean isEmpty = batch.isEmpty();
     try {
       interval.recordBatch(sink.accept(batch));
     } finally {
       batch.clear();
       // gRPC writes in a task of its own, which must run before the sleep.
-      ioThread.executeAfterEventLoopIteration(() -> endPass(isFull || sink.isBehind()));
+      ioThread.executeAfterEventLoopIteration(() -> endPass(isEmpty, isFull || sink.isBehind()));
     }
   }
 
-  private void endPass(boolean isBehind) {
+  private void endPass(boolean isEmpty, boolean isBehind) {
     long nowNanos = System.nanoTime();
     long intervalNanos = interval.getNanos(nowNanos);
-    if (ioThread.isShuttingDown() || (intervalNanos == 0 && !isBehind)) {
+    if (ioThread.isShuttingDown() || ((isEmpty || intervalNanos == 0) && !isBehind)) {
       isDrainScheduled.set(false);
       if (hasItems()) {
         requestDrain();
@@ -140,7 +188,6 @@ public final class Batcher<T> {
     if (!isBehind) {
       LockSupport.parkNanos(passStartNanos + intervalNanos - nowNanos);
     }
-    passStartNanos = System.nanoTime();
     ioThread.execute(this::drain);
   }
 }

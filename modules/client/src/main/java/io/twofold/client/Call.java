@@ -1,5 +1,6 @@
 package io.twofold.client;
 
+import io.twofold.api.TickSchedule;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.api.Requests;
@@ -40,6 +41,10 @@ final class Call extends CompletableFuture<Reply> {
   final boolean isStep;
 
   final boolean startsTransaction;
+
+  /** Whether the call is a one-shot transaction whose timeout allows a wait for a tick. */
+  final boolean mayAwaitTick;
+
   final int permitCount;
   final long submitNanos = System.nanoTime();
   private final long submitTimeMs = System.currentTimeMillis();
@@ -49,6 +54,9 @@ final class Call extends CompletableFuture<Reply> {
 
   /** The timeout that a node reads in {@code encodedRequest}, or 0 if its kind has none. */
   private final int nodeTimeoutMs;
+
+  /** The period of the tick that the first send waits for, or 0. */
+  int tickMs;
 
   int sendCount;
 
@@ -98,6 +106,7 @@ final class Call extends CompletableFuture<Reply> {
             || request instanceof Request.Execute
             || request instanceof Request.Commit;
     nodeTimeoutMs = hasOperations && timeoutMs == 0 ? Limits.DEFAULT_TIMEOUT_MS : timeoutMs;
+    mayAwaitTick = request instanceof Request.OneShot && nodeTimeoutMs >= TickSchedule.MIN_TIMEOUT_MS;
     timeoutEndNanos =
         submitNanos
             + TimeUnit.MILLISECONDS.toNanos(timeoutMs > 0 ? timeoutMs : defaultTimeout.toMillis());

@@ -1,5 +1,6 @@
 package io.twofold.client;
 
+import io.twofold.api.TickSchedule;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
@@ -73,6 +74,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   private final Batcher<Call> submittedCalls;
   private final InFlightLimit inFlight;
   private final RetryBudget retryBudget;
+  private final TickSchedule ticks;
   private final AtomicLong retriedRequests = new AtomicLong();
   private final AtomicLong resends = new AtomicLong();
   private volatile List<String> addresses = List.of();
@@ -99,9 +101,10 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   private int silenceTicks = MIN_SILENCE_TICKS;
   private long lastSilenceTick;
 
-  /** All dispatchers share {@code inFlight} and {@code retryBudget}. */
+  /** All dispatchers share {@code inFlight}, {@code retryBudget} and {@code ticks}. */
   Dispatcher(
-      EventLoop loop, ClientOptions options, InFlightLimit inFlight, RetryBudget retryBudget) {
+      EventLoop loop, ClientOptions options, InFlightLimit inFlight, RetryBudget retryBudget, TickSchedule ticks) {
+    this.ticks = ticks;
     this.retryBudget = retryBudget;
     this.loop = loop;
     this.options = options;
@@ -140,7 +143,11 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
 
   /** Takes over a call and its permits. Thread-safe. */
   void submit(Call call) {
-    enqueue(call);
+    if (call.tickMs > 0) {
+      submittedCalls.addAtTick(call, call.tickMs);
+    } else {
+      enqueue(call);
+    }
     if (isClosed) {
       failSubmittedCalls();
     }
@@ -289,6 +296,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
       stream.getLedShards().forEach(shardIndex -> addClaim(shardIndex, stream));
     }
     leaders = Leaders.of(leadersByShard);
+    readyStreams.stream().mapToInt(NodeStream::getMaxTickMs).min().ifPresent(ticks::setMaxPeriodMs);
     resubmitUnroutedCalls();
     for (NodeStream stream : ready) {
       stream.removeUnsentCalls(

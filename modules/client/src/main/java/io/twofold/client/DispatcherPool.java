@@ -1,5 +1,6 @@
 package io.twofold.client;
 
+import io.twofold.api.TickSchedule;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.twofold.api.Requests;
 import io.twofold.api.TraceParents;
@@ -34,6 +35,8 @@ final class DispatcherPool {
   private final List<Dispatcher> dispatchers = new ArrayList<>();
   private final InFlightLimit inFlight;
   private final RetryBudget retryBudget = new RetryBudget();
+  private final TickSchedule ticks =
+      new TickSchedule(TickSchedule.RATE_PER_PERIOD_MS, 0, System.nanoTime() / 1_000_000);
   private volatile ShardMap shardMap;
   private volatile Dispatcher.@Nullable Leaders refreshedLeaders;
 
@@ -43,7 +46,7 @@ final class DispatcherPool {
         new InFlightLimit(options.maxInFlight(), options.maxBurstInFlight(), System.nanoTime());
     shardMap = status.createShardMap();
     for (int i = 0; i < options.ioThreads(); i++) {
-      dispatchers.add(new Dispatcher(ioThreads.next(), options, inFlight, retryBudget));
+      dispatchers.add(new Dispatcher(ioThreads.next(), options, inFlight, retryBudget, ticks));
     }
     updateMembership(status);
     dispatchers.forEach(Dispatcher::start);
@@ -97,6 +100,11 @@ final class DispatcherPool {
       call = createCall(request);
     } catch (TwofoldException e) {
       return refuse(request, e.getStatus(), e.getError());
+    }
+    if (call.mayAwaitTick) {
+      call.tickMs = ticks.recordTransactions(1, call.submitNanos / 1_000_000);
+    } else {
+      ticks.recordStep();
     }
     chooseDispatcher(call, inFlight.addPermits(call.permitCount)).submit(call);
     return call;

@@ -96,6 +96,11 @@ final class NodeStream {
   private int silentTicks;
   private int largestInFlightBytes;
   private final Map<Integer, Long> claimNanosByShard = new HashMap<>();
+  private Proto.Capabilities capabilities = Proto.Capabilities.getDefaultInstance();
+
+  /** The last value of {@code is_ticked} that the node was sent. */
+  private boolean isTicked;
+
   private boolean isReady;
   private boolean isClosed;
 
@@ -126,6 +131,10 @@ final class NodeStream {
 
   boolean isIdle() {
     return calls.isEmpty() && unsentCalls.isEmpty() && unsentQueries.isEmpty();
+  }
+
+  int getMaxTickMs() {
+    return capabilities.getMaxTickMs();
   }
 
   Set<Integer> getLedShards() {
@@ -279,6 +288,10 @@ final class NodeStream {
           && Math.max(batch.size(), call.getRequestSize()) >= Batcher.TARGET_MESSAGE_BYTES) {
         sendBatch(batch);
       }
+      if (call.mayAwaitTick && isTicked != (call.tickMs > 0) && getMaxTickMs() > 0) {
+        isTicked = !isTicked;
+        StreamWire.addTickChange(batch, isTicked);
+      }
       recordInFlight(call);
       sentCount++;
       call.batchNumber = sentBatchCount + 1;
@@ -334,6 +347,9 @@ final class NodeStream {
         replies.wrap(batch);
         if (upload.recordReport(replies.getArrivingBatchNumber()) && !isClosed) {
           sendPing(); // Its answer shows that the upload has ended.
+        }
+        if (replies.getCapabilities() != null) {
+          capabilities = replies.getCapabilities();
         }
         Proto.Leadership leadership = replies.getLeadership();
         if (leadership != null) {

@@ -26,8 +26,16 @@ public final class CoordinatorSettings {
               4_096,
               "Requests that may wait to start on a coordinator node before it refuses new transactions. HTTP batches may fill six times as many."));
 
+  public static final Setting<Integer> MAX_TICK_MS =
+      Setting.addMaximum(
+          "64",
+          Setting.ofCount(
+              "max_tick_ms",
+              8,
+              "The longest period at which a busy node and its clients start one-shot transactions together, which saves CPU time. Below 2, none waits."));
+
   public static final List<Setting<?>> ALL =
-      List.of(MAX_QUEUED_REQUESTS, OUTCOME_RETENTION, FEED_RETENTION, ADMISSION_WINDOW);
+      List.of(MAX_QUEUED_REQUESTS, MAX_TICK_MS, OUTCOME_RETENTION, FEED_RETENTION, ADMISSION_WINDOW);
 
   private CoordinatorSettings() {}
 }

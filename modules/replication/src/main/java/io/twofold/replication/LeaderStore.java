@@ -37,8 +37,11 @@ final class LeaderStore implements ReplicatedStore {
   private static final InternalLimit MAX_PENDING_READ_COUNT =
       new InternalLimit("pending_read_count", 8192, 2);
 
-  /** A batch that no caller awaits is proposed after this time, or at this size. */
-  static final int MAX_DEFERRAL_MS = 5;
+  /**
+   * A batch that no caller awaits is proposed after this time, which spans one tick of the gateways,
+   * or at this size.
+   */
+  static final int MAX_DEFERRAL_MS = 12;
 
   private static final InternalLimit MAX_DEFERRED_BYTES =
       new InternalLimit("deferred_batch_bytes", 16 << 10, 128);
@@ -65,6 +68,9 @@ final class LeaderStore implements ReplicatedStore {
   private boolean isBatchDue;
   private boolean isProposerScheduled;
   private boolean isDeferralTimerScheduled;
+
+  /** When the open batch is proposed at the latest. */
+  private long deferralEndMs;
 
   private long appliedBatchNumber;
   private long unappliedBytes;
@@ -487,6 +493,7 @@ final class LeaderStore implements ReplicatedStore {
     if (!isBatchOpen && !closed) {
       isBatchOpen = true;
       lastBatchNumber++;
+      deferralEndMs = loop.nowMs() + MAX_DEFERRAL_MS;
     }
     scheduleProposer();
     return !closed;
@@ -514,13 +521,17 @@ final class LeaderStore implements ReplicatedStore {
     isProposerScheduled = false;
     if (isBatchOpen && !isDeferralTimerScheduled) {
       isDeferralTimerScheduled = true;
-      loop.schedule(MAX_DEFERRAL_MS, deferralEnder);
+      loop.schedule(Math.max(0, deferralEndMs - loop.nowMs()), deferralEnder);
     }
   }
 
   private void endDeferral() {
     isDeferralTimerScheduled = false;
-    markBatchDue();
+    if (loop.nowMs() >= deferralEndMs) {
+      markBatchDue();
+    } else if (isBatchOpen) {
+      scheduleProposer();
+    }
   }
 
   private void proposeBatch() {

@@ -403,7 +403,7 @@ final class RowParticipant implements Participant<RowBranch> {
 
   @Override
   public void awaitDurability(Runnable onDurable) {
-    store.whenDurable(onDurable);
+    store.whenDurableDeferred(onDurable);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.twofold.server;
 
+import io.twofold.coordinator.gateway.CallBatch;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.twofold.client.ClientBuilder;
@@ -95,7 +96,11 @@ final class StubCluster implements ClusterService, AutoCloseable {
             }
 
             @Override
-            public void start(ClientCall call) {
+            public void submitBatch(CallBatch batch, boolean hasAwaitedTick) {}
+
+@Override public int getMaxTickMs() { return 8; }
+
+@Override public void start(ClientCall call, CallBatch batch) {
               Received request = new Received(nodeIndex, call.decodeRequest());
               received.add(request);
               var _ = script.apply(request).thenAccept(call::complete);

@@ -27,6 +27,7 @@ public final class ReplyBatchView {
 
   private int replyCount;
   private Proto.@Nullable Leadership leadership;
+  private Proto.@Nullable Capabilities capabilities;
   private long requestLimit;
   private long arrivingBatchNumber;
 
@@ -34,6 +35,7 @@ public final class ReplyBatchView {
     bytes = batch;
     replyCount = 0;
     leadership = null;
+    capabilities = null;
     requestLimit = 0;
     arrivingBatchNumber = 0;
     reader.wrap(batch, 0, batch.length);
@@ -43,6 +45,8 @@ public final class ReplyBatchView {
           case ENTRIES -> readEntry();
           case Proto.ReplyBatch.LEADERSHIP_FIELD_NUMBER ->
               leadership = Proto.Leadership.parseFrom(reader.readBytes());
+          case Proto.ReplyBatch.CAPABILITIES_FIELD_NUMBER ->
+              capabilities = Proto.Capabilities.parseFrom(reader.readBytes());
           case Proto.ReplyBatch.REQUEST_LIMIT_FIELD_NUMBER -> requestLimit = reader.readLong();
           case Proto.ReplyBatch.ARRIVING_BATCH_NUMBER_FIELD_NUMBER ->
               arrivingBatchNumber = reader.readLong();
@@ -61,6 +65,10 @@ public final class ReplyBatchView {
 
   public Proto.@Nullable Leadership getLeadership() {
     return leadership;
+  }
+
+  public Proto.@Nullable Capabilities getCapabilities() {
+    return capabilities;
   }
 
   /** Returns 0 if the batch leaves the limit unchanged. */

@@ -35,6 +35,8 @@ public final class StreamWire {
   /** Receives each request of a batch undecoded, so that each can be INVALID by itself. */
   public interface RequestVisitor {
     void onRequest(long tag, byte[] batch, int offset, int length);
+
+    default void onTickChange(boolean isTicked) {}
   }
 
   private record Content(byte[] array, int length) {}
@@ -48,6 +50,10 @@ public final class StreamWire {
             + CodedOutputStream.computeByteArraySize(PAYLOAD, encodedRequest));
     batch.writeVarint(TAG, tag);
     batch.writeBytes(PAYLOAD, encodedRequest);
+  }
+
+  public static void addTickChange(WireWriter batch, boolean isTicked) {
+    batch.writeOptionalBoolean(Proto.RequestBatch.IS_TICKED_FIELD_NUMBER, isTicked);
   }
 
   public static void addReply(WireWriter batch, long tag, Reply reply) {
@@ -78,6 +84,10 @@ public final class StreamWire {
     batch.writeBytes(Proto.ReplyBatch.LEADERSHIP_FIELD_NUMBER, leadership.toByteArray());
   }
 
+  public static void addCapabilities(WireWriter batch, Proto.Capabilities capabilities) {
+    batch.writeBytes(Proto.ReplyBatch.CAPABILITIES_FIELD_NUMBER, capabilities.toByteArray());
+  }
+
   public static void addArrivingBatchNumber(WireWriter batch, long batchNumber) {
     batch.writeVarint(Proto.ReplyBatch.ARRIVING_BATCH_NUMBER_FIELD_NUMBER, batchNumber);
   }
@@ -99,10 +109,12 @@ public final class StreamWire {
         content.length(),
         reader -> {
           for (int field; (field = reader.nextField()) != 0; ) {
-            if (field != ENTRIES) {
-              throw reader.createUnknownFieldException("RequestBatch");
+            switch (field) {
+              case ENTRIES -> visitRequest(reader, batch, visitor);
+              case Proto.RequestBatch.IS_TICKED_FIELD_NUMBER ->
+                  visitor.onTickChange(reader.readLong() != 0);
+              default -> throw reader.createUnknownFieldException("RequestBatch");
             }
-            visitRequest(reader, batch, visitor);
           }
           return content.length();
         });

@@ -1,5 +1,6 @@
 package io.twofold.coordinator.gateway;
 
+import io.twofold.api.TickSchedule;
 import io.twofold.api.wire.RequestView;
 import io.twofold.api.wire.TextView;
 import io.twofold.coordinator.CoordinatorReply;
@@ -64,8 +65,8 @@ final class CallRunner {
     this.nextCallId = new AtomicInteger(timerLoop.random().nextInt());
   }
 
-  /** {@code request} is the view of the call's request. */
-  void start(ClientCall call, RequestView request) {
+  /** {@code request} is the view of the call's request. See {@link CallService#start}. */
+  void start(ClientCall call, RequestView request, CallBatch batch) {
     call.runner = this;
     call.callId = nextCallId.getAndIncrement();
     call.bindTimeMs = timerLoop.readClockMs();
@@ -74,7 +75,7 @@ final class CallRunner {
     if (refusal != null) {
       responder.refuse(call, Status.RETRY, refusal);
     } else {
-      run(call, request, 0);
+      run(call, request, 0, batch);
     }
   }
 
@@ -107,7 +108,7 @@ final class CallRunner {
   }
 
   /** {@code waitedMs} is how long the call has waited for schema changes to reach the feed. */
-  private void run(ClientCall call, RequestView request, int waitedMs) {
+  private void run(ClientCall call, RequestView request, int waitedMs, @Nullable CallBatch batch) {
     boolean isStep = request.kind() != RequestView.Kind.TRANSACT;
     CoordinatorRequest bound;
     try {
@@ -166,12 +167,20 @@ final class CallRunner {
       // A read-only transaction logs nothing, but must not contradict its id's outcome (R15).
       CoordinatorRequest check = binder.createIdCheck(request, call);
       idChecker.checkId(call, check, () -> deliverCheckedRead(call), UnaryOperator.identity());
-    } else if (request.id().isPresent() && bound.attempt() == null) {
-      TextView id = request.id();
-      ShardMap shardMap = call.catalog.getShardMap(context.foundingMap());
-      router.deliver(shardMap, shardMap.locateId(id.array(), id.offset(), id.length()), call);
     } else {
-      router.deliver(call);
+      boolean mayWait = !isStep && bound.timeoutMs() >= TickSchedule.MIN_TIMEOUT_MS;
+      deliver(call, request.id(), mayWait ? batch : null);
+    }
+  }
+
+  private void deliver(ClientCall call, TextView id, @Nullable CallBatch batch) {
+    if (id.isPresent() && call.getRequest().attempt() == null) {
+      ShardMap shardMap = call.catalog.getShardMap(context.foundingMap());
+      router.deliver(
+          shardMap, shardMap.locateId(id.array(), id.offset(), id.length()), call, batch);
+    } else {
+      ShardMap shardMap = context.getShardMap();
+      router.deliver(shardMap, router.chooseShard(shardMap, call.getRequest()), call, batch);
     }
   }
 
@@ -201,6 +210,6 @@ final class CallRunner {
     long nowMs = timerLoop.readClockMs();
     call.setQueuedMs(call.getQueuedMs() + (int) (nowMs - call.bindTimeMs));
     call.bindTimeMs = nowMs;
-    run(call, call.openRequest(), waitedMs);
+    run(call, call.openRequest(), waitedMs, null);
   }
 }

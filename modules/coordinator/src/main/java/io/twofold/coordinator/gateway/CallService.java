@@ -11,8 +11,24 @@ import java.util.concurrent.CompletableFuture;
 
 /** A node's {@link TransactionService}, which takes requests as wire bytes. Thread-safe. */
 public interface CallService extends TransactionService {
-  /** Runs a call, which gets a reply even if its request is malformed. */
-  void start(ClientCall call);
+  /**
+   * Runs a call, which gets a reply even if its request is malformed. A one-shot transaction may
+   * stay in {@code batch}, which the caller must then pass to {@link #submitBatch}.
+   */
+  void start(ClientCall call, CallBatch batch);
+
+  /** Empties {@code batch}. Under load its calls wait for a tick, unless their client already has. */
+  void submitBatch(CallBatch batch, boolean hasAwaitedTick);
+
+  /** Runs a call that arrives alone. */
+  default void start(ClientCall call) {
+    CallBatch batch = new CallBatch();
+    start(call, batch);
+    submitBatch(batch, false);
+  }
+
+  /** Returns the longest period of ticks, or 0 if no transaction waits for one. */
+  int getMaxTickMs();
 
   /** Returns whether a new transaction would only join a long queue, so that it had better wait. */
   boolean isSaturated();

@@ -33,6 +33,12 @@ final class CoordinatorRouter {
   /** The node addresses that a gateway uses: one for requests, then one for each loop. */
   private static final int REQUEST_ADDRESS = Endpoint.FIRST_GATEWAY_NODE_ADDRESS;
 
+  private static final CoordinatorReply FORWARDING_REFUSAL =
+      CoordinatorReply.ofError(
+          Status.RETRY,
+          ErrorCode.OVERLOADED,
+          "the requests that this node forwards have reached max_running_transactions");
+
   private final ClusterContext context;
   private final Backlog backlog;
   private final ForwardedRequestMemory forwardedMemory;
@@ -61,7 +67,8 @@ final class CoordinatorRouter {
               context.router(),
               REQUEST_ADDRESS + 1 + forwarders.size(),
               REQUEST_ADDRESS,
-              clockId));
+              clockId,
+              forwardedCount));
     }
     EventLoop serverLoop = loops.getLast();
     // A copy of a refused request could commit after its sender has answered RETRY.
@@ -118,38 +125,33 @@ final class CoordinatorRouter {
 
   /** Delivers a request to a shard that was chosen by {@code shardMap}. */
   void deliver(ShardMap shardMap, ShardId shard, RoutedCall call) {
+    deliver(shardMap, shard, call, null);
+  }
+
+  /** With a {@code batch}, the request leaves when that is submitted. */
+  void deliver(ShardMap shardMap, ShardId shard, RoutedCall call, @Nullable CallBatch batch) {
     call.shardMapVersion = shardMap.getVersion();
+    call.shard = shard;
     Forwarder forwarder = forwarders.get(shard.index() % forwarders.size());
     LocalLeader leader = localLeaders.get(shard.index());
-    if (leader == null) {
-      forwardWithinLimit(forwarder, shard, call);
-    } else {
-      call.setFallback(forwarder, shard);
-      leader.submit(call, 0);
-    }
-  }
-
-  /** Refuses new transactions while the node forwards as many requests as one shard may run. */
-  private void forwardWithinLimit(Forwarder forwarder, ShardId shard, RoutedCall call) {
-    if (call.getRequest().startsTransaction() && forwardedCount.get() >= maxForwardedCount) {
-      call.onCoordinatorReply(
-          CoordinatorReply.ofError(
-              Status.RETRY,
-              ErrorCode.OVERLOADED,
-              "the requests that this node forwards have reached max_running_transactions"));
+    if (leader != null) {
+      call.setFallback(forwarder);
+      leader.prepare(call, 0);
+    } else if (call.getRequest().startsTransaction() && forwardedCount.get() >= maxForwardedCount) {
+      call.onCoordinatorReply(FORWARDING_REFUSAL);
       return;
+    } else {
+      forwarder.prepare(call);
     }
-    forwardedCount.incrementAndGet();
-    forwarder.forward(
-        shard,
-        call,
-        reply -> {
-          forwardedCount.decrementAndGet();
-          call.onCoordinatorReply(reply);
-        });
+    CallBatch.Destination destination = leader != null ? leader : forwarder;
+    if (batch == null) {
+      destination.submitAll(List.of(call));
+    } else {
+      batch.add(destination, call);
+    }
   }
 
-  private ShardId chooseShard(ShardMap shardMap, CoordinatorRequest request) {
+  ShardId chooseShard(ShardMap shardMap, CoordinatorRequest request) {
     if (request.id() != null) {
       return shardMap.locateId(request.id());
     }
@@ -217,6 +219,7 @@ final class CoordinatorRouter {
     if (currentTracer != null && reader.hasRemaining()) {
       call.setTrace(new StageTrace(currentTracer, reader.readString()));
     }
-    leader.submit(call, transitMs);
+    leader.prepare(call, transitMs);
+    leader.submitAll(List.of(call));
   }
 }

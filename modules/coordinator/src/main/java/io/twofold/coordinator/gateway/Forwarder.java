@@ -1,5 +1,6 @@
 package io.twofold.coordinator.gateway;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.coordinator.Coordinator;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Delivers requests from one loop to coordinator leaders on any node, and resends them when the
  * leader changes or stays silent, which every request allows.
  */
-final class Forwarder {
+final class Forwarder implements CallBatch.Destination {
   private static final int POLL_INTERVAL_MS = 25;
 
   /** Polls become rarer as deliveries pile up, so that their timers cannot take over the loop. */
@@ -49,11 +50,16 @@ final class Forwarder {
   private final RpcClient rpcClient;
   private final int leaderAddress;
   private final long clockId;
+  private final AtomicInteger forwardedCount;
   private int deliveryCount;
 
-  /** {@code clockId} tells the monotonic clock of this process from those of earlier ones. */
+  /**
+   * @param clockId tells the monotonic clock of this process from those of earlier ones
+   * @param forwardedCount counts the node's calls from {@link #prepare} until their replies
+   */
   Forwarder(
-      EventLoop loop, ShardRouter router, int responseAddress, int leaderAddress, long clockId) {
+      EventLoop loop, ShardRouter router, int responseAddress, int leaderAddress, long clockId, AtomicInteger forwardedCount) {
+    this.forwardedCount = forwardedCount;
     this.clockId = clockId;
     this.loop = loop;
     this.router = router;
@@ -61,17 +67,34 @@ final class Forwarder {
     this.leaderAddress = leaderAddress;
   }
 
-  /** Forwards a request that has just arrived. Callable from any thread. */
-  void forward(ShardId shard, RoutedCall call, Consumer<CoordinatorReply> responder) {
-    long arrivalTimeMs = loop.readClockMs();
-    loop.execute(() -> new Delivery(shard, call, arrivalTimeMs, 0, responder).poll());
+  /** Starts the timeout of a request that has just arrived. Callable from any thread. */
+  void prepare(RoutedCall call) {
+    forwardedCount.incrementAndGet();
+    call.forwardTimeMs = loop.readClockMs();
   }
 
-  /** Like {@link #forward}, for a request that a leader on this node has not answered. */
-  void resend(ShardId shard, RoutedCall call) {
+  /** Each call has been {@linkplain #prepare prepared}. */
+  @Override
+  public void submitAll(List<RoutedCall> calls) {
+    loop.execute(() -> calls.forEach(this::forward));
+  }
+
+  private void forward(RoutedCall call) {
+    new Delivery(
+            call,
+            call.forwardTimeMs,
+            0,
+            reply -> {
+              forwardedCount.decrementAndGet();
+              call.onCoordinatorReply(reply);
+            })
+        .poll();
+  }
+
+  /** Forwards a request that a leader on this node has not answered. Callable from any thread. */
+  void resend(RoutedCall call) {
     loop.execute(
-        () ->
-            new Delivery(shard, call, call.getArrivalTimeMs(), 1, call::onCoordinatorReply).poll());
+        () -> new Delivery(call, call.getArrivalTimeMs(), 1, call::onCoordinatorReply).poll());
   }
 
   private final class Delivery {
@@ -102,12 +125,11 @@ final class Forwarder {
     private long fallbackArrivalTimeMs;
 
     Delivery(
-        ShardId shard,
         RoutedCall call,
         long arrivalTimeMs,
         int sendCount,
         Consumer<CoordinatorReply> responder) {
-      this.shard = shard;
+      this.shard = call.shard;
       this.shardMapVersion = call.shardMapVersion;
       this.request = call.getRequest();
       this.trace = Feature.TRACING.isEnabledAt(loop.getClusterVersion()) ? call.getTrace() : null;

@@ -1,5 +1,6 @@
 package io.twofold.coordinator.gateway;
 
+import io.twofold.coordinator.CoordinatorSettings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -49,6 +50,7 @@ public final class Gateway implements CallService {
   private final EventLoop firstLoop;
   private final CoordinatorRouter router;
   private final CallRunner runner;
+  private final TickGate tickGate;
   private final SnapshotAndFeedService snapshotsAndFeed;
 
   /** {@code catalogFetcher} reads the newest catalog, for when the node's own copy may be stale. */
@@ -63,6 +65,7 @@ public final class Gateway implements CallService {
     this.snapshotsAndFeed = snapshotsAndFeed;
     this.firstLoop = loops.getFirst();
     this.router = new CoordinatorRouter(loops, context);
+    this.tickGate = new TickGate(firstLoop, context.settings().get(CoordinatorSettings.MAX_TICK_MS));
     this.runner = new CallRunner(firstLoop, worker, context, codec, catalogFetcher, router);
   }
 
@@ -94,7 +97,7 @@ public final class Gateway implements CallService {
   }
 
   @Override
-  public void start(ClientCall call) {
+  public void start(ClientCall call, CallBatch batch) {
     RequestView request;
     try {
       request = call.openRequest();
@@ -112,7 +115,24 @@ public final class Gateway implements CallService {
       runner.refuseMalformedCall(call, e);
       return;
     }
-    runner.start(call, request);
+    if (request.kind() != RequestView.Kind.TRANSACT) {
+      tickGate.recordStep();
+    }
+    runner.start(call, request, batch);
+  }
+
+  @Override
+  public void submitBatch(CallBatch batch, boolean hasAwaitedTick) {
+    if (hasAwaitedTick) {
+      batch.submit();
+    } else {
+      tickGate.submit(batch);
+    }
+  }
+
+  @Override
+  public int getMaxTickMs() {
+    return tickGate.getMaxPeriodMs();
   }
 
   /** Exports the sampled requests that this node receives or coordinates from now on. */

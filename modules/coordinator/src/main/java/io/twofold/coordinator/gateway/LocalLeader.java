@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A coordinator that leads on this node. Requests reach its loop in batches. Thread-safe. */
-final class LocalLeader {
+final class LocalLeader implements CallBatch.Destination {
   final Coordinator coordinator;
   private final ShardId shard;
   private final ClusterContext context;
@@ -34,19 +34,25 @@ final class LocalLeader {
     coordinator.setBacklogListener(backlog::add);
   }
 
-  /** The call gets its reply on the leader's loop. {@code transitMs} of its timeout have passed. */
-  void submit(RoutedCall call, int transitMs) {
+  /** Starts the timeout of {@code call}, of which {@code transitMs} have passed. */
+  void prepare(RoutedCall call, int transitMs) {
     coordinator.prepareCall(call, loop.readClockMs() - transitMs);
-    backlog.add(1);
-    if (addArrival(call) == 1) {
+  }
+
+  /** Each call has been {@linkplain #prepare prepared}, and gets its reply on the leader's loop. */
+  @Override
+  public void submitAll(List<RoutedCall> calls) {
+    backlog.add(calls.size());
+    if (addArrivals(calls)) {
       loop.execute(submitter);
     }
   }
 
-  /** Returns the number of waiting arrivals. */
-  private synchronized int addArrival(RoutedCall call) {
-    arrivals.add(call);
-    return arrivals.size();
+  /** Returns whether {@code calls} are the first arrivals. */
+  private synchronized boolean addArrivals(List<RoutedCall> calls) {
+    boolean isFirst = arrivals.isEmpty();
+    arrivals.addAll(calls);
+    return isFirst;
   }
 
   private void submitArrivals() {

@@ -12,7 +12,10 @@ abstract class RoutedCall extends Call {
   /** The version of the shard map by which the shard was chosen (R60). */
   long shardMapVersion;
 
-  private ShardId shard = ShardId.METADATA;
+  ShardId shard = ShardId.METADATA;
+
+  /** When the call was routed to a {@link Forwarder}. */
+  long forwardTimeMs;
 
   /** Set while a leader on this node has the request, in case that leader loses its term. */
   private @Nullable Forwarder fallback;
@@ -31,15 +34,14 @@ abstract class RoutedCall extends Call {
 
   abstract void onCoordinatorReply(CoordinatorReply reply);
 
-  final void setFallback(Forwarder forwarder, ShardId coordinatorShard) {
+  final void setFallback(Forwarder forwarder) {
     fallback = forwarder;
-    shard = coordinatorShard;
   }
 
   @Override
   protected final void onLeaderReply(CoordinatorReply reply) {
     if (fallback != null && reply.redelivery() == CoordinatorReply.Redelivery.RESEND) {
-      fallback.resend(shard, this);
+      fallback.resend(this);
     } else {
       onCoordinatorReply(reply);
     }

@@ -1,5 +1,6 @@
 package io.twofold.server.access;
 
+import io.twofold.coordinator.gateway.CallBatch;
 import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.MemoryPool;
@@ -26,10 +27,10 @@ public final class LargeRequests {
     window = memory.getWindow(MemoryPool.DECODING);
   }
 
-  /** Starts {@code call} at once, or on a worker if its request has many bytes. */
-  public void start(SessionCall call) {
+  /** Starts {@code call} in {@code batch}, or on a worker if its request has many bytes. */
+  public void start(SessionCall call, CallBatch batch) {
     if (call.getEncodedRequest().length <= MAX_INLINE_BYTES) {
-      call.start();
+      call.start(batch);
     } else {
       runOnWorker(call.getEncodedRequest().length, call::start);
     }

@@ -1,5 +1,6 @@
 package io.twofold.server.access;
 
+import io.twofold.coordinator.gateway.CallBatch;
 import io.twofold.api.Requests;
 import io.twofold.api.wire.RequestView;
 import io.twofold.api.wire.RequestWire;
@@ -111,7 +112,8 @@ public final class Session {
     return future;
   }
 
-  void start(SessionCall call) {
+  /** See {@link io.twofold.coordinator.gateway.CallService#start} for {@code batch}. */
+  void start(SessionCall call, @Nullable CallBatch batch) {
     String id = null;
     try {
       Caller caller = getCaller();
@@ -143,7 +145,11 @@ public final class Session {
       if (batchBytes != null) {
         call.markBatched();
       }
-      services.transactions().start(call);
+      if (batch == null) {
+        services.transactions().start(call);
+      } else {
+        services.transactions().start(call, batch);
+      }
     } catch (RuntimeException e) {
       call.complete(createFailureReply(id, e));
     }

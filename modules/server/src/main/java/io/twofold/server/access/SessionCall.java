@@ -1,5 +1,6 @@
 package io.twofold.server.access;
 
+import io.twofold.coordinator.gateway.CallBatch;
 import io.twofold.api.wire.RequestView;
 import io.twofold.coordinator.gateway.ClientCall;
 import io.twofold.model.Catalog;
@@ -41,7 +42,12 @@ public abstract class SessionCall extends ClientCall {
 
   /** Runs the call, if the session has the permission to. Whatever fails, the call gets a reply. */
   public final void start() {
-    session.start(this);
+    session.start(this, null);
+  }
+
+  /** Like {@link #start()}, for a caller that submits {@code batch} afterwards. */
+  final void start(CallBatch batch) {
+    session.start(this, batch);
   }
 
   /** Applies {@code filter} to the reply, unless that is a first commit without results. */

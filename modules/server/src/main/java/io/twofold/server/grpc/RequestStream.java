@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It reads the next batch only while few requests are unanswered and the client reads its
  * replies, so a slow client slows itself and holds a bounded amount of memory.
  */
-final class RequestStream implements StreamObserver<InputStream> {
+final class RequestStream implements StreamObserver<InputStream>, StreamWire.RequestVisitor {
   private static final int MAX_IN_FLIGHT_REQUESTS = 1 << 17;
   private static final int TICK_MS = 50;
 
@@ -80,6 +80,7 @@ final class RequestStream implements StreamObserver<InputStream> {
 
   private long batchArrivalNanos;
   private boolean hasUnflushedAnswers;
+  private boolean isTicked;
   private boolean isReading;
   private boolean hasClientFinished;
   private boolean isClosed;
@@ -114,16 +115,28 @@ final class RequestStream implements StreamObserver<InputStream> {
     batchArrivalNanos = System.nanoTime();
     batchRefusalCount = 0;
     try {
-      if (StreamWire.visitRequests(message, scheduler.inputBuffer, this::submit) == 0) {
+      if (StreamWire.visitRequests(message, scheduler.inputBuffer, this) == 0) {
         sendBatch(); // An empty batch is a ping.
       }
     } catch (TwofoldException e) {
       abort(io.grpc.Status.INVALID_ARGUMENT, e.getError().message());
     }
+    scheduler.submitBatches();
     flush();
   }
 
-  private void submit(long tag, byte[] requests, int offset, int length) {
+  @Override
+  public void onTickChange(boolean isNowTicked) {
+    isTicked = isNowTicked;
+  }
+
+  /** Returns whether the client sends its transactions at ticks. */
+  boolean isTicked() {
+    return isTicked;
+  }
+
+  @Override
+  public void onRequest(long tag, byte[] requests, int offset, int length) {
     // Reading pauses at the limit, so only an oversize batch gets this far past it.
     if (inFlightCount + batchRefusalCount >= 2 * MAX_IN_FLIGHT_REQUESTS) {
       throw TwofoldException.invalid(
@@ -145,7 +158,7 @@ final class RequestStream implements StreamObserver<InputStream> {
       scheduler.startTransaction(call);
     } else {
       window.onPassed();
-      session.getLargeRequests().start(call);
+      scheduler.start(call);
     }
   }
 
@@ -273,6 +286,9 @@ final class RequestStream implements StreamObserver<InputStream> {
     }
     if (!shardIndexes.equals(sentShardIndexes)) {
       sentShardIndexes = shardIndexes;
+      StreamWire.addCapabilities(
+          batch,
+          Proto.Capabilities.newBuilder().setMaxTickMs(scheduler.service.getMaxTickMs()).build());
       StreamWire.addLeadership(
           batch, Proto.Leadership.newBuilder().addAllCoordinatorShards(shardIndexes).build());
       sendBatch();

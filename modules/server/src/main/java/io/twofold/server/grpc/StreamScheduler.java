@@ -1,5 +1,6 @@
 package io.twofold.server.grpc;
 
+import io.twofold.coordinator.gateway.CallBatch;
 import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
 import io.twofold.api.Batcher;
 import io.twofold.coordinator.gateway.CallService;
@@ -46,6 +47,11 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
   final CallService service;
   private final Batcher<StreamCall> answeredCalls;
   private final Queue<StreamCall> waitingCalls = new ArrayDeque<>();
+
+  /** The transactions of clients that await ticks by themselves, and those of other clients. */
+  private final CallBatch tickedBatch = new CallBatch();
+
+  private final CallBatch batch = new CallBatch();
 
   // The batch of answers that is being encoded.
   private final List<RequestStream> answeredStreams = new ArrayList<>();
@@ -109,6 +115,7 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
     isAccepting = false;
     answeredStreams.forEach(RequestStream::flush);
     startWaitingCalls();
+    submitBatches();
     return answeredStreams.size();
   }
 
@@ -152,8 +159,19 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
       } else {
         call.stream.onDequeued(waitedNanos);
         call.setQueuedMs((int) TimeUnit.NANOSECONDS.toMillis(waitedNanos));
-        call.stream.session.getLargeRequests().start(call);
+        start(call);
       }
     }
+  }
+
+  /** The caller then calls {@link #submitBatches}. */
+  void start(StreamCall call) {
+    RequestStream stream = call.stream;
+    stream.session.getLargeRequests().start(call, stream.isTicked() ? tickedBatch : batch);
+  }
+
+  void submitBatches() {
+    service.submitBatch(tickedBatch, /* hasAwaitedTick= */ true);
+    service.submitBatch(batch, /* hasAwaitedTick= */ false);
   }
 }

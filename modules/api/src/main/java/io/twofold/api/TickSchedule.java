@@ -1,0 +1,134 @@
+package io.twofold.api;
+
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Chooses the period at which one-shot transactions are admitted together (journal/ticks.md).
+ * Thread-safe.
+ *
+ * <p>A sync, a peer frame and a wake-up cost the same for one transaction as for hundreds. If
+ * transactions enter at multiples of a period on the wall clock, every node handles one burst for
+ * each tick. Periods are powers of two, so that those of all senders coincide. A wrong clock only
+ * adds bursts.
+ *
+ * <p>Callers that await each reply would send less under ticks. So a longer period is a trial,
+ * which ends if the rate falls, and a window without ticks repeats that trial from time to time.
+ */
+public final class TickSchedule {
+  /** The rate, in transactions per second, that each millisecond of a period requires. */
+  public static final int RATE_PER_PERIOD_MS = 1_000;
+
+  /** A transaction with a shorter timeout never waits for a tick. */
+  public static final int MIN_TIMEOUT_MS = 200;
+
+  /** A commit takes longer than this, so a shorter period would leave no node idle. */
+  private static final int MIN_PERIOD_MS = 2;
+
+  /** Each stage works through a larger burst for so long that the next one sits idle. */
+  private static final int MAX_TRANSACTIONS_PER_TICK = 2_000;
+
+  /** Steps never wait, so with fewer transactions for each step the nodes stay awake anyway. */
+  private static final int MIN_TRANSACTIONS_PER_STEP = 4;
+
+  private static final int MIN_WINDOW_MS = 96;
+  private static final int MAX_WINDOW_MS = 400;
+
+  /** With this many transactions, the random error of a window's rate is 3%. */
+  private static final int MIN_WINDOW_COUNT = 1_000;
+
+  private static final double MIN_TRIAL_RATE_FRACTION = 0.88;
+  private static final int MIN_TRIAL_INTERVAL_MS = 250;
+  private static final int MAX_TRIAL_INTERVAL_MS = 16_000;
+
+  private final int ratePerPeriodMs;
+  private final AtomicInteger transactionCount = new AtomicInteger();
+  private final AtomicInteger stepCount = new AtomicInteger();
+  private volatile int maxPeriodMs;
+  private volatile int periodMs;
+  private volatile long windowStartMs;
+
+  private double previousRate;
+  private boolean isTrial;
+  private boolean hasPassedTrial;
+
+  /** Doubles while the trials have the same result. */
+  private int trialIntervalMs = MIN_TRIAL_INTERVAL_MS;
+
+  private long nextTrialMs;
+
+  public TickSchedule(int ratePerPeriodMs, int maxPeriodMs, long nowMs) {
+    this.ratePerPeriodMs = ratePerPeriodMs;
+    this.maxPeriodMs = maxPeriodMs;
+    this.windowStartMs = nowMs;
+    this.nextTrialMs = nowMs;
+  }
+
+  /** Returns the time until the next multiple of {@code period}, in the unit of both arguments. */
+  public static long computeDelay(long wallClockTime, long period) {
+    return period - Math.floorMod(wallClockTime, period);
+  }
+
+  public void setMaxPeriodMs(int newMaxPeriodMs) {
+    maxPeriodMs = newMaxPeriodMs;
+  }
+
+  /** Counts a request that cannot wait for a tick. */
+  public void recordStep() {
+    stepCount.incrementAndGet();
+  }
+
+  /** Counts one-shot transactions, and returns their period, or 0 if they start at once. */
+  public int recordTransactions(int count, long nowMs) {
+    if (isWindowComplete(transactionCount.addAndGet(count), nowMs)) {
+      endWindow(nowMs);
+    }
+    return periodMs;
+  }
+
+  private boolean isWindowComplete(int count, long nowMs) {
+    return nowMs - windowStartMs >= (count >= MIN_WINDOW_COUNT ? MIN_WINDOW_MS : MAX_WINDOW_MS);
+  }
+
+  private synchronized void endWindow(long nowMs) {
+    if (!isWindowComplete(transactionCount.get(), nowMs)) {
+      return;
+    }
+    int count = transactionCount.getAndSet(0);
+    double rate = 1000.0 * count / (nowMs - windowStartMs);
+    boolean hasManySteps = (long) MIN_TRANSACTIONS_PER_STEP * stepCount.getAndSet(0) > count;
+    windowStartMs = nowMs;
+    if (isTrial) {
+      endTrial(rate >= MIN_TRIAL_RATE_FRACTION * previousRate, nowMs);
+    }
+    int targetMs = hasManySteps ? 0 : computePeriodMs(rate);
+    boolean isTrialDue = nowMs >= nextTrialMs;
+    if (targetMs <= periodMs) {
+      periodMs = isTrialDue ? 0 : targetMs;
+    } else if (isTrialDue || hasPassedTrial) {
+      periodMs = targetMs;
+      isTrial = true;
+    }
+    previousRate = rate;
+  }
+
+  private void endTrial(boolean isPassed, long nowMs) {
+    trialIntervalMs =
+        isPassed == hasPassedTrial
+            ? Math.min(2 * trialIntervalMs, MAX_TRIAL_INTERVAL_MS)
+            : MIN_TRIAL_INTERVAL_MS;
+    nextTrialMs = nowMs + trialIntervalMs;
+    hasPassedTrial = isPassed;
+    isTrial = false;
+    if (!isPassed) {
+      periodMs = 0;
+    }
+  }
+
+  private int computePeriodMs(double rate) {
+    double limitMs =
+        Math.min(
+            Math.min(maxPeriodMs, rate / ratePerPeriodMs),
+            Math.max(MIN_PERIOD_MS, 1000 * MAX_TRANSACTIONS_PER_TICK / rate));
+    return limitMs < MIN_PERIOD_MS ? 0 : Integer.highestOneBit((int) limitMs);
+  }
+}

@@ -1,16 +1,17 @@
 package io.twofold.api;
 
-import java.util.concurrent.TimeUnit;
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
 import io.grpc.netty.shaded.io.netty.channel.SingleThreadEventLoop;
 import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
 import io.twofold.model.Limits;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 
@@ -18,8 +19,8 @@ import java.util.concurrent.locks.LockSupport;
  * Hands items from any thread to one I/O thread in batches.
  *
  * <p>At a low rate an item wakes the I/O thread at once. At a high rate that thread instead sleeps
- * for a {@link BatchInterval} after each pass that has found items. Neither a producer
- * nor an arriving packet then wakes it, and each read and write carries many requests.
+ * for a {@link BatchInterval} after each pass that has found items. Neither a producer nor an
+ * arriving packet then wakes it, and each read and write carries many requests.
  *
  * <p>Urgent items precede all others. An I/O thread has at most one batcher, whose owner bounds the
  * number of items.
@@ -110,10 +111,12 @@ public final class Batcher<T> {
             TimeUnit.MILLISECONDS.toNanos(periodMs));
     long tickNanos = System.nanoTime() + delayNanos;
     try {
-      var _ =
+      Future<?> unused =
           ioThread.schedule(
-              () -> onTick(tickNanos), delayNanos - SELECTOR_RESOLUTION_NANOS, TimeUnit.NANOSECONDS);
-    } catch (RejectedExecutionException _) {
+              () -> onTick(tickNanos),
+              delayNanos - SELECTOR_RESOLUTION_NANOS,
+              TimeUnit.NANOSECONDS);
+    } catch (RejectedExecutionException stopped) {
       // The items stay queued for removeAll.
     }
   }

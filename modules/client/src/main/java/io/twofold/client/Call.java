@@ -1,9 +1,9 @@
 package io.twofold.client;
 
-import io.twofold.api.TickSchedule;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.api.Requests;
+import io.twofold.api.TickSchedule;
 import io.twofold.api.wire.RequestWire;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
@@ -106,7 +106,8 @@ final class Call extends CompletableFuture<Reply> {
             || request instanceof Request.Execute
             || request instanceof Request.Commit;
     nodeTimeoutMs = hasOperations && timeoutMs == 0 ? Limits.DEFAULT_TIMEOUT_MS : timeoutMs;
-    mayAwaitTick = request instanceof Request.OneShot && nodeTimeoutMs >= TickSchedule.MIN_TIMEOUT_MS;
+    mayAwaitTick =
+        request instanceof Request.OneShot && nodeTimeoutMs >= TickSchedule.MIN_TIMEOUT_MS;
     timeoutEndNanos =
         submitNanos
             + TimeUnit.MILLISECONDS.toNanos(timeoutMs > 0 ? timeoutMs : defaultTimeout.toMillis());

@@ -1,11 +1,11 @@
 package io.twofold.client;
 
-import io.twofold.api.TickSchedule;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.twofold.api.Batcher;
 import io.twofold.api.GrpcErrors;
+import io.twofold.api.TickSchedule;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
 import io.twofold.model.Status;
@@ -103,7 +103,11 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
 
   /** All dispatchers share {@code inFlight}, {@code retryBudget} and {@code ticks}. */
   Dispatcher(
-      EventLoop loop, ClientOptions options, InFlightLimit inFlight, RetryBudget retryBudget, TickSchedule ticks) {
+      EventLoop loop,
+      ClientOptions options,
+      InFlightLimit inFlight,
+      RetryBudget retryBudget,
+      TickSchedule ticks) {
     this.ticks = ticks;
     this.retryBudget = retryBudget;
     this.loop = loop;

@@ -1,8 +1,8 @@
 package io.twofold.client;
 
-import io.twofold.api.TickSchedule;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.twofold.api.Requests;
+import io.twofold.api.TickSchedule;
 import io.twofold.api.TraceParents;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.Handle;

@@ -35,7 +35,8 @@ public final class CoordinatorSettings {
               "The longest period at which a busy node and its clients start one-shot transactions together, which saves CPU time. Below 2, none waits."));
 
   public static final List<Setting<?>> ALL =
-      List.of(MAX_QUEUED_REQUESTS, MAX_TICK_MS, OUTCOME_RETENTION, FEED_RETENTION, ADMISSION_WINDOW);
+      List.of(
+          MAX_QUEUED_REQUESTS, MAX_TICK_MS, OUTCOME_RETENTION, FEED_RETENTION, ADMISSION_WINDOW);
 
   private CoordinatorSettings() {}
 }

@@ -38,8 +38,8 @@ final class LeaderStore implements ReplicatedStore {
       new InternalLimit("pending_read_count", 8192, 2);
 
   /**
-   * A batch that no caller awaits is proposed after this time, which spans one tick of the gateways,
-   * or at this size.
+   * A batch that no caller awaits is proposed after this time, which spans one tick of the
+   * gateways, or at this size.
    */
   static final int MAX_DEFERRAL_MS = 12;
 

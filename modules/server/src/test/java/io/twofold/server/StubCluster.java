@@ -1,10 +1,10 @@
 package io.twofold.server;
 
-import io.twofold.coordinator.gateway.CallBatch;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.twofold.client.ClientBuilder;
 import io.twofold.client.TwofoldClient;
+import io.twofold.coordinator.gateway.CallBatch;
 import io.twofold.coordinator.gateway.CallService;
 import io.twofold.coordinator.gateway.ClientCall;
 import io.twofold.model.ArchiveService;
@@ -98,9 +98,13 @@ final class StubCluster implements ClusterService, AutoCloseable {
             @Override
             public void submitBatch(CallBatch batch, boolean hasAwaitedTick) {}
 
-@Override public int getMaxTickMs() { return 8; }
+            @Override
+            public int getMaxTickMs() {
+              return 8;
+            }
 
-@Override public void start(ClientCall call, CallBatch batch) {
+            @Override
+            public void start(ClientCall call, CallBatch batch) {
               Received request = new Received(nodeIndex, call.decodeRequest());
               received.add(request);
               var _ = script.apply(request).thenAccept(call::complete);

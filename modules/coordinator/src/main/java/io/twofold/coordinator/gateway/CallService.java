@@ -17,7 +17,9 @@ public interface CallService extends TransactionService {
    */
   void start(ClientCall call, CallBatch batch);
 
-  /** Empties {@code batch}. Under load its calls wait for a tick, unless their client already has. */
+  /**
+   * Empties {@code batch}. Under load its calls wait for a tick, unless their client already has.
+   */
   void submitBatch(CallBatch batch, boolean hasAwaitedTick);
 
   /** Runs a call that arrives alone. */

@@ -1,6 +1,5 @@
 package io.twofold.coordinator.gateway;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.coordinator.Coordinator;
@@ -18,6 +17,7 @@ import io.twofold.runtime.Feature;
 import io.twofold.runtime.RpcClient;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +58,12 @@ final class Forwarder implements CallBatch.Destination {
    * @param forwardedCount counts the node's calls from {@link #prepare} until their replies
    */
   Forwarder(
-      EventLoop loop, ShardRouter router, int responseAddress, int leaderAddress, long clockId, AtomicInteger forwardedCount) {
+      EventLoop loop,
+      ShardRouter router,
+      int responseAddress,
+      int leaderAddress,
+      long clockId,
+      AtomicInteger forwardedCount) {
     this.forwardedCount = forwardedCount;
     this.clockId = clockId;
     this.loop = loop;
@@ -125,10 +130,7 @@ final class Forwarder implements CallBatch.Destination {
     private long fallbackArrivalTimeMs;
 
     Delivery(
-        RoutedCall call,
-        long arrivalTimeMs,
-        int sendCount,
-        Consumer<CoordinatorReply> responder) {
+        RoutedCall call, long arrivalTimeMs, int sendCount, Consumer<CoordinatorReply> responder) {
       this.shard = call.shard;
       this.shardMapVersion = call.shardMapVersion;
       this.request = call.getRequest();

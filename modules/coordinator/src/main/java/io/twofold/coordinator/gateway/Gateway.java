@@ -1,6 +1,5 @@
 package io.twofold.coordinator.gateway;
 
-import io.twofold.coordinator.CoordinatorSettings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +8,7 @@ import io.twofold.api.wire.RequestWire;
 import io.twofold.coordinator.Coordinator;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
+import io.twofold.coordinator.CoordinatorSettings;
 import io.twofold.coordinator.outcome.Retention;
 import io.twofold.coordinator.trace.Tracer;
 import io.twofold.model.Catalog;
@@ -65,7 +65,8 @@ public final class Gateway implements CallService {
     this.snapshotsAndFeed = snapshotsAndFeed;
     this.firstLoop = loops.getFirst();
     this.router = new CoordinatorRouter(loops, context);
-    this.tickGate = new TickGate(firstLoop, context.settings().get(CoordinatorSettings.MAX_TICK_MS));
+    this.tickGate =
+        new TickGate(firstLoop, context.settings().get(CoordinatorSettings.MAX_TICK_MS));
     this.runner = new CallRunner(firstLoop, worker, context, codec, catalogFetcher, router);
   }
 

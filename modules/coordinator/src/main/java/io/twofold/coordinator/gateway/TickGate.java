@@ -38,7 +38,8 @@ final class TickGate {
 
   /** Empties {@code batch}, whose calls start now or at the next tick. */
   void submit(CallBatch batch) {
-    int periodMs = batch.size() == 0 ? 0 : schedule.recordTransactions(batch.size(), loop.readClockMs());
+    int periodMs =
+        batch.size() == 0 ? 0 : schedule.recordTransactions(batch.size(), loop.readClockMs());
     if (periodMs == 0) {
       batch.submit();
     } else if (hold(batch)) {

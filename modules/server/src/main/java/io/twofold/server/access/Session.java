@@ -1,9 +1,9 @@
 package io.twofold.server.access;
 
-import io.twofold.coordinator.gateway.CallBatch;
 import io.twofold.api.Requests;
 import io.twofold.api.wire.RequestView;
 import io.twofold.api.wire.RequestWire;
+import io.twofold.coordinator.gateway.CallBatch;
 import io.twofold.model.ArchiveService;
 import io.twofold.model.ArchiveStatus;
 import io.twofold.model.ArchiveVerification;

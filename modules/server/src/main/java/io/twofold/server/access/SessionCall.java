@@ -1,7 +1,7 @@
 package io.twofold.server.access;
 
-import io.twofold.coordinator.gateway.CallBatch;
 import io.twofold.api.wire.RequestView;
+import io.twofold.coordinator.gateway.CallBatch;
 import io.twofold.coordinator.gateway.ClientCall;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;

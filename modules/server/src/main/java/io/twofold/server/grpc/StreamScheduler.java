@@ -1,8 +1,8 @@
 package io.twofold.server.grpc;
 
-import io.twofold.coordinator.gateway.CallBatch;
 import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
 import io.twofold.api.Batcher;
+import io.twofold.coordinator.gateway.CallBatch;
 import io.twofold.coordinator.gateway.CallService;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;

@@ -128,7 +128,7 @@ public final class Coordinator {
     store.onClose(resultMemory::close);
     attemptMemory = new AttemptMemory(store.shard(), context.budgets().participants());
     store.onClose(attemptMemory::close);
-    commitDelivery = new CommitDelivery(store, decisionLog, links, preparedGauge);
+    commitDelivery = new CommitDelivery(store, links, preparedGauge);
     preloader = new AttemptPreloader(table);
     committing = new DurabilityQueue<>(store, preloader::handleCommitted);
     handoverDrain = new HandoverDrain(store, decisionGate);
@@ -161,16 +161,17 @@ public final class Coordinator {
       Retention.Policy feedPolicy,
       Consumer<Coordinator> onReady) {
     Coordinator coordinator = new Coordinator(store, context, retentionPolicy, feedPolicy);
+    IntConsumer onResumed =
+        commitCount -> {
+          coordinator.inheritedCommitCounter.increment(commitCount);
+          coordinator.registerHandlers();
+          new DeadlockResolver(coordinator, context.router()).serve(store.shard());
+          onReady.accept(coordinator);
+        };
     Runnable recover =
         () ->
             coordinator.decisionLog.recover(
-                commits -> {
-                  coordinator.inheritedCommitCounter.increment(commits.size());
-                  coordinator.commitDelivery.resumeCommits(commits);
-                  coordinator.registerHandlers();
-                  new DeadlockResolver(coordinator, context.router()).serve(store.shard());
-                  onReady.accept(coordinator);
-                });
+                () -> coordinator.commitDelivery.resumeCommits(onResumed));
     coordinator.minCatalogVersion.load(() -> coordinator.feed.load(recover));
   }
 

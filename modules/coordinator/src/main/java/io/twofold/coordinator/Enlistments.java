@@ -30,7 +30,7 @@ public final class Enlistments {
   /** The flag of a participant that gets its request once the others have answered. */
   static final int POSTPONED = 16;
 
-  private static final int VOTED = 32;
+  public static final int VOTED = 32;
 
   private static final int LOCK_TOKEN = 0;
   private static final int SHARD_CODE_AND_FLAGS = 8;
@@ -116,6 +116,15 @@ public final class Enlistments {
       }
     }
     return false;
+  }
+
+  /** Counts those from {@code startIndex} up to {@code endIndex} with one of {@code flags}. */
+  public int countFlagged(int flags, int startIndex, int endIndex) {
+    int flaggedCount = 0;
+    for (int index = startIndex; index < endIndex; index++) {
+      flaggedCount += hasFlag(index, flags) ? 1 : 0;
+    }
+    return flaggedCount;
   }
 
   void setFlag(int index, int flag, boolean isSet) {

@@ -275,9 +275,8 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     long commitTimeMs = coordinator.decisionLog.computeCommitTimeMs(coordinator.getWallClockMs());
     long stamp = coordinator.feed.isEnabled() ? appendToFeed(commitTimeMs) : 0;
     if (hasVotes) {
-      CommitRecord votes = new CommitRecord(attempt, attempt.participants, stamp);
-      coordinator.decisionLog.logVotes(votes);
-      coordinator.commitDelivery.addCommit(votes);
+      coordinator.commitDelivery.addCommit(
+          new CommitRecord(attempt, attempt.participants, 0, attempt.participants.count(), stamp));
     }
     logCommit(key, commitTimeMs);
     onCommitLogged(commitTimeMs);

@@ -4,6 +4,7 @@ import io.twofold.coordinator.ParticipantLinks;
 import io.twofold.coordinator.ResendTimer;
 import io.twofold.coordinator.admission.CreditGate;
 import io.twofold.coordinator.commit.CommitBatch.PendingCommit;
+import io.twofold.coordinator.commit.CommitLog.StoredRecord;
 import io.twofold.model.Inspection;
 import io.twofold.model.ShardId;
 import io.twofold.replication.ReplicatedStore;
@@ -13,6 +14,7 @@ import io.twofold.transaction.ParticipantRequest.Commit;
 import io.twofold.transaction.ParticipantResponse;
 import io.twofold.transaction.PreparedAttemptGauge;
 import io.twofold.transaction.inspection.InspectionOrder;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,22 +24,23 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Phase two: resends each durable commit until all of its participants acknowledge it (R4).
  *
- * <p>The commits of a Raft entry are encoded when it is proposed, while their votes are in the
+ * <p>The commits of a Raft entry are encoded as they are decided, while their votes are in the
  * processor's cache, and are sent once it is durable. Their records are removed together. Resends
  * to different participants are independent, so one that is unreachable delays no other.
  */
 public final class CommitDelivery {
   private final ReplicatedStore store;
-  private final DecisionLog decisionLog;
+  private final CommitLog commitLog;
   private final ParticipantLinks links;
   private final PreparedAttemptGauge preparedGauge;
-  private final CommitBatch.Encoder encoder;
+  private final CommitBatchEncoder encoder;
   private final List<CommitStream> streams = new ArrayList<>();
   private @Nullable CommitStream[] streamsByShardCode = new CommitStream[0];
   private final ArrayDeque<CommitBatch> unsentBatches = new ArrayDeque<>();
@@ -45,39 +48,46 @@ public final class CommitDelivery {
   /** Oldest first. */
   private final ArrayDeque<CommitBatch> sentBatches = new ArrayDeque<>();
 
-  private List<CommitRecord> unencodedCommits = new ArrayList<>();
-
   public CommitDelivery(
-      ReplicatedStore store,
-      DecisionLog decisionLog,
-      ParticipantLinks links,
-      PreparedAttemptGauge preparedGauge) {
+      ReplicatedStore store, ParticipantLinks links, PreparedAttemptGauge preparedGauge) {
     this.store = store;
-    this.decisionLog = decisionLog;
+    this.commitLog = new CommitLog(store);
     this.links = links;
     this.preparedGauge = preparedGauge;
-
-    this.encoder = new CommitBatch.Encoder(this::getStream, store);
+    this.encoder = new CommitBatchEncoder(this::getStream, store);
   }
 
-  /** Adds a commit whose record the caller has just logged. */
+  /** Logs the votes of a commit, in the same loop callback as its outcome. */
   public void addCommit(CommitRecord commit) {
-    unencodedCommits.add(commit);
-    if (unencodedCommits.size() == 1) {
-      store.writeAtBatchEnd(this::encodeBatch);
-      store.whenDurable(this::sendBatch);
+    commitLog.addCommit(commit);
+    encoder.addCommit(commit);
+    if (encoder.getCommitCount() == 1) {
+      store.writeAtBatchEnd(() -> unsentBatches.add(encoder.closeBatch(commitLog.closeWave())));
+      store.whenDurable(() -> sendBatch(unsentBatches.remove()));
     }
   }
 
-  /** Sends the commits of earlier leaders. */
-  public void resumeCommits(List<CommitRecord> commits) {
-    for (int index = 0; index < commits.size(); index++) {
-      unencodedCommits.add(commits.get(index));
-      if (index == commits.size() - 1
-          || commits.get(index + 1).attempt.term() != commits.get(index).attempt.term()
-          || unencodedCommits.size() == Commit.MAX_COUNT) {
-        encodeBatch();
-        sendBatch();
+  /** Sends the commits that earlier leaders did not finish, and passes their number on. */
+  public void resumeCommits(IntConsumer onResumed) {
+    commitLog.recover(
+        records -> {
+          resumeRecords(records);
+          onResumed.accept(records.stream().mapToInt(record -> record.commits().size()).sum());
+        });
+  }
+
+  /** A batch has whole records of one term, since it deletes them together. */
+  private void resumeRecords(List<StoredRecord> records) {
+    LongArrayList handles = new LongArrayList();
+    for (int index = 0; index < records.size(); index++) {
+      StoredRecord record = records.get(index);
+      record.commits().forEach(encoder::addCommit);
+      handles.add(record.handle());
+      if (index == records.size() - 1
+          || records.get(index + 1).getTerm() != record.getTerm()
+          || encoder.getCommitCount() >= Commit.MAX_COUNT) {
+        sendBatch(encoder.closeBatch(handles.toLongArray()));
+        handles.clear();
       }
     }
   }
@@ -164,21 +174,15 @@ public final class CommitDelivery {
                     null));
   }
 
-  private void encodeBatch() {
-    unsentBatches.add(encoder.encode(unencodedCommits));
-    unencodedCommits = new ArrayList<>(unencodedCommits.size() * 3 / 2);
-  }
-
-  private void sendBatch() {
-    CommitBatch batch = unsentBatches.remove();
-    preparedGauge.add(batch.recordHandles.length);
+  private void sendBatch(CommitBatch batch) {
+    preparedGauge.add(batch.getCommitCount());
     sentBatches.add(batch);
     batch.send(links, store.term(), store.getDependencies().getIndex(store.shard().code()));
   }
 
   private void forgetBatch(CommitBatch batch) {
-    preparedGauge.add(-batch.recordHandles.length);
-    decisionLog.forgetCommits(batch.recordHandles);
+    preparedGauge.add(-batch.getCommitCount());
+    commitLog.removeRecords(batch.recordHandles);
   }
 
   private CommitStream getStream(int shardCode) {

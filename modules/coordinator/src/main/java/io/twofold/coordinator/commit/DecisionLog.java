@@ -1,6 +1,5 @@
 package io.twofold.coordinator.commit;
 
-import io.twofold.coordinator.Attempt;
 import io.twofold.coordinator.CoordinatorKeys;
 import io.twofold.coordinator.outcome.ImportVisibility;
 import io.twofold.coordinator.outcome.Outcome;
@@ -9,19 +8,18 @@ import io.twofold.coordinator.outcome.Retention;
 import io.twofold.model.Catalog;
 import io.twofold.model.TimeRanges;
 import io.twofold.replication.ReplicatedStore;
-import io.twofold.replication.TransientLog;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Invariants;
-import java.util.ArrayList;
+import io.twofold.transaction.AttemptRef;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The durable state of a coordinator shard: outcomes, commit records and the expiry watermark.
+ * The durable state of a coordinator shard: outcomes and the expiry watermark.
  *
  * <p>The store accepts writes only in this leader's term and shows them at once, so checking and
  * writing an outcome on the loop is the same as letting the first applied outcome win (R1).
@@ -31,7 +29,6 @@ public final class DecisionLog {
   private final Retention retention;
   private final ResultExpiry resultExpiry;
   private final DecisionGate gate;
-  private final TransientLog commitRecords;
   private final ByteWriter outcomeBytes = new ByteWriter();
   private final ByteSlice valueView = new ByteSlice();
   private final Supplier<Catalog> localCatalog;
@@ -45,25 +42,16 @@ public final class DecisionLog {
     this.localCatalog = localCatalog;
     this.store = store;
     this.gate = gate;
-    this.commitRecords = new TransientLog(store, CoordinatorKeys.COMMIT_RECORD);
     store.excludeFromCache(CoordinatorKeys.TIMED_OUTCOME);
     store.excludeFromCache(CoordinatorKeys.PERMANENT_OUTCOME);
     this.retention = new Retention(store, retentionPolicy);
     this.resultExpiry = new ResultExpiry(store, retention, retentionPolicy);
   }
 
-  /** Loads the watermark, and the commits that earlier leaders did not finish. */
-  public void recover(Consumer<List<CommitRecord>> onRecovered) {
-    List<CommitRecord> commits = new ArrayList<>();
+  /** Loads the watermark. */
+  public void recover(Runnable onRecovered) {
     resultExpiry.start();
-    retention.load(
-        () ->
-            commitRecords.recover(
-                (entry, handle) -> {
-                  commits.add(CommitRecord.decode(entry));
-                  commits.getLast().handle = handle;
-                },
-                () -> onRecovered.accept(commits)));
+    retention.load(onRecovered);
   }
 
   /** Looks up an outcome, which is a fact only after {@link #whenReportable}. */
@@ -114,7 +102,7 @@ public final class DecisionLog {
   /** Logs an outcome of commit. The commit point is when that is durable (R1). */
   public void logCommit(
       byte[] key,
-      Attempt attempt,
+      AttemptRef attempt,
       byte[] fingerprint,
       Outcome.@Nullable StoredResults results,
       long commitTimeMs,
@@ -123,13 +111,6 @@ public final class DecisionLog {
     Outcome.encodeFields(
         attempt, fingerprint, null, results, commitTimeMs, stepDigests, outcomeBytes);
     writeOutcome(key);
-  }
-
-  /** Logs the votes of a commit, in the same loop callback as its outcome. */
-  public void logVotes(CommitRecord commit) {
-    commit.attempt.encodeAttempt(commitRecords.beginKey());
-    commit.encodeValue(commitRecords.beginValue());
-    commit.handle = commitRecords.endRecord();
   }
 
   public void logOutcome(byte[] key, Outcome outcome, Runnable report) {
@@ -143,13 +124,6 @@ public final class DecisionLog {
     long idTimeMs = CoordinatorKeys.decodeTimeMs(key);
     Invariants.check(retention.isRetained(idTimeMs), "an expired id gets no outcome");
     store.put(ByteSlice.of(key), valueView.wrap(outcomeBytes));
-  }
-
-  /** Deletes commit records. If a crash loses the deletion, the commits are merely sent again. */
-  void forgetCommits(long[] recordHandles) {
-    for (long handle : recordHandles) {
-      commitRecords.remove(handle);
-    }
   }
 
   private Outcome decodeOutcome(byte[] key, byte[] value) {

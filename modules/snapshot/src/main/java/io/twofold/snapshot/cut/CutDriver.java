@@ -211,12 +211,13 @@ final class CutDriver {
 
   private void onReleased(ByteReader body) {
     for (ReplicatedStore.Entry entry : ScanPage.decode(body).entries()) {
-      CommitRecord commit = CommitRecord.decode(entry);
-      commit.forEachVote(
-          (participant, token) ->
-              committedVotes
-                  .computeIfAbsent(participant, _ -> new ArrayList<>())
-                  .add(new ShardRequest.Vote(commit.getAttempt(), token)));
+      for (CommitRecord commit : CommitRecord.decodeAll(entry)) {
+        commit.forEachVote(
+            (participant, token) ->
+                committedVotes
+                    .computeIfAbsent(participant, _ -> new ArrayList<>())
+                    .add(new ShardRequest.Vote(commit.getAttempt(), token)));
+      }
     }
   }
 

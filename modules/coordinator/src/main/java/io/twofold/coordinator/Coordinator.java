@@ -120,7 +120,7 @@ public final class Coordinator {
     deadlockHistory = new DeadlockHistory(loop);
     minCatalogVersion = new MinCatalogVersion(store, context.catalog());
     feed = new FeedLog(store, context.catalog(), feedPolicy);
-    links = new ParticipantLinks(loop, context);
+    links = new ParticipantLinks(loop, context, shardIndex, term);
 
     preparedGauge = new PreparedAttemptGauge(context.meters(), store.shard());
     store.onClose(preparedGauge::close);

@@ -28,6 +28,7 @@ public final class ParticipantLinks {
   /** The message that carries every step. Each {@link #send} clears its commands. */
   final ParticipantRequest.Execute execute = new ParticipantRequest.Execute();
 
+  final ExecuteBatcher batcher;
   private final EventLoop loop;
   private final ShardRouter router;
   private final Counter resendCounter;
@@ -41,7 +42,8 @@ public final class ParticipantLinks {
 
   private int resendBudget;
 
-  ParticipantLinks(EventLoop loop, ClusterContext context) {
+  ParticipantLinks(EventLoop loop, ClusterContext context, int coordinatorShard, long term) {
+    this.batcher = new ExecuteBatcher(loop, coordinatorShard, term, this::sendUnordered);
     this.loop = loop;
     this.router = context.router();
     this.resendCounter = context.meters().counter("twofold.coordinator.resends");
@@ -77,8 +79,14 @@ public final class ParticipantLinks {
     return loop.nowMs();
   }
 
+  /** Sends a message that may overtake the participant's open batch. */
+  public void sendUnordered(Message message, int shardCode) {
+    router.send(loop, Endpoint.PARTICIPANT, ShardId.fromCode(shardCode), message);
+  }
+
   public void send(int shardCode, Message request) {
-    router.send(loop, Endpoint.PARTICIPANT, ShardId.fromCode(shardCode), request);
+    batcher.flushShard(shardCode);
+    sendUnordered(request, shardCode);
     // Otherwise the reused message would retain the request's array, outside every budget.
     execute.commands().wrap(NO_BYTES);
   }

@@ -43,21 +43,30 @@ final class ResponseHandler implements MessageHandler {
 
   private void onResponse(int senderNodeId, ParticipantResponse response) {
     response.recordDependencies(store.getDependencies());
-    if (response instanceof ParticipantResponse.Committed committed) {
-      coordinator.commitDelivery.onAcknowledged(committed);
-      return;
+    switch (response) {
+      case ParticipantResponse.Executed executed -> {
+        do {
+          passToAttempt(executed);
+        } while (executed.advance());
+      }
+      case ParticipantResponse.Committed committed ->
+          coordinator.commitDelivery.onAcknowledged(committed);
+      case ParticipantResponse.Credit credit -> coordinator.credits.recordProbeAnswer(credit);
+      case ParticipantResponse.Inquire inquiry -> {
+        if (inquiry.term() <= term && !coordinator.table.isRunning(inquiry)) {
+          answerInquiry(senderNodeId, inquiry);
+        }
+      }
+      default -> passToAttempt(response);
     }
-    if (response instanceof ParticipantResponse.Credit credit) {
-      coordinator.credits.recordProbeAnswer(credit);
-      return;
-    }
+    coordinator.reportBacklog();
+  }
+
+  private void passToAttempt(ParticipantResponse response) {
     Attempt attempt = coordinator.table.findAttempt(response);
     if (attempt != null) {
       attempt.onResponse(response);
       coordinator.credits.resumeWaiters(response.participant().code());
-      coordinator.reportBacklog();
-    } else if (response instanceof ParticipantResponse.Inquire inquiry && inquiry.term() <= term) {
-      answerInquiry(senderNodeId, inquiry);
     }
   }
 

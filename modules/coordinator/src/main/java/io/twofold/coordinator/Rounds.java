@@ -87,11 +87,12 @@ final class Rounds {
     restartMonitor();
     Transaction transaction = attempt.transaction;
     boolean locksInOrder = requestNumber == 1 && transaction.locksInOrder();
+    boolean isBatched = beginBatchMember();
     for (int index = 0; index < participants.count(); index++) {
       if (locksInOrder && !transaction.isLockedFirst(participants.getShardCode(index))) {
         participants.setFlag(index, POSTPONED, true);
       } else if (takesPartInRound(index)) {
-        sendRequest(index);
+        sendRequest(index, isBatched);
       }
     }
   }
@@ -101,7 +102,7 @@ final class Rounds {
     for (int index = 0; index < participants.count(); index++) {
       if (participants.hasFlag(index, POSTPONED)) {
         participants.setFlag(index, POSTPONED, false);
-        sendRequest(index);
+        sendRequest(index, false);
       }
     }
   }
@@ -172,11 +173,42 @@ final class Rounds {
         : participants.hasFlag(index, READ | WITHHOLDING);
   }
 
-  private void sendRequest(int index) {
+  /** Returns whether the round is one that an {@code ExecuteBatch} can express. */
+  private boolean beginBatchMember() {
+    Transaction transaction = attempt.transaction;
+    if (requestNumber > 1
+        || !transaction.isCommitting()
+        || transaction.isPreemptible()
+        || getQueueTimeMs() != stepStartLoopTimeMs) {
+      return false;
+    }
+    ExecuteBatcher batcher = coordinator.links.batcher;
+    batcher.beginMember(
+        attempt.sequence(),
+        attempt.getCatalogVersion(),
+        stepStartTimeMs,
+        stepStartTimeMs - transaction.startTimeMs,
+        transaction.isGroupRunning());
+    batcher.setVoters(participants, 0, participants.count());
+    return true;
+  }
+
+  private void sendRequest(int index, boolean isBatched) {
     participants.setFlag(index, AWAITED, true);
     awaitedCount++;
     participants.setSendSequence(index, getWindow(index).recordRequest(coordinator.loop.nowMs()));
-    send(index, createRequest(index));
+    ExecuteBatcher batcher = coordinator.links.batcher;
+    ByteSlice commands = isBatched ? wrapCommands(index) : null;
+    if (commands != null && batcher.accepts(commands.length())) {
+      batcher.addPart(
+          participants.getShardCode(index),
+          attempt.getMode(index),
+          needsWaitReport(index),
+          getTimeoutMs(index),
+          commands);
+    } else {
+      send(index, createRequest(index));
+    }
   }
 
   /** Returns a message that is valid until the next call. */
@@ -188,9 +220,6 @@ final class Rounds {
           attempt.attempt(), requestNumber, lockToken, fetchesResults);
     }
     Transaction transaction = attempt.transaction;
-    int partOffset = participants.getPartOffset(index);
-    long shardDeadlineMs = attempt.getShardDeadlineMs(participants.getShardCode(index));
-    ByteSlice view = new ByteSlice();
     return coordinator
         .links
         .execute
@@ -202,17 +231,31 @@ final class Rounds {
             transaction.startTimeMs,
             stepStartTimeMs,
             attempt.getCatalogVersion(),
-            (int) Math.max(1, shardDeadlineMs - coordinator.loop.nowMs()),
+            getTimeoutMs(index),
             transaction.isPreemptible(),
             transaction.isCommitting(),
-            partOffset == NO_PART
-                ? view.wrap(NO_COMMANDS)
-                : PartCursor.wrapCommands(attempt.getWork(), partOffset, view))
+            wrapCommands(index))
         .setSendTime(coordinator.loop.nowMs())
         .setEarlierWaitMs((int) (stepStartLoopTimeMs - getQueueTimeMs()))
-        .setWaitReported(getWindow(index).needsWaitReport(participants.getSendSequence(index)))
+        .setWaitReported(needsWaitReport(index))
         .setGroup(transaction.isGroupRunning())
         .setOtherVoters(listOtherVoters(index));
+  }
+
+  private ByteSlice wrapCommands(int index) {
+    int partOffset = participants.getPartOffset(index);
+    return partOffset == NO_PART
+        ? ByteSlice.of(NO_COMMANDS)
+        : PartCursor.wrapCommands(attempt.getWork(), partOffset, new ByteSlice());
+  }
+
+  private int getTimeoutMs(int index) {
+    long deadlineMs = attempt.getShardDeadlineMs(participants.getShardCode(index));
+    return (int) Math.max(1, deadlineMs - coordinator.loop.nowMs());
+  }
+
+  private boolean needsWaitReport(int index) {
+    return getWindow(index).needsWaitReport(participants.getSendSequence(index));
   }
 
   private List<ShardId> listOtherVoters(int index) {

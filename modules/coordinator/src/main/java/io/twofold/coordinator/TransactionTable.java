@@ -185,6 +185,11 @@ final class TransactionTable {
     return id.term() == term ? findBySequence(id.sequence()) : null;
   }
 
+  /** Returns whether an attempt has neither aborted nor a durable commit. */
+  boolean isRunning(AttemptRef id) {
+    return findAttempt(id) != null;
+  }
+
   @Nullable Attempt findBySequence(long sequence) {
     Attempt attempt = recent.find(sequence);
     return attempt != null ? attempt : lingering.get(sequence);

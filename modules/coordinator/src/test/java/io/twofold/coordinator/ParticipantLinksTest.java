@@ -41,7 +41,7 @@ final class ParticipantLinksTest {
             Settings.DEFAULTS,
             new SimpleMeterRegistry());
     ParticipantLinks links =
-        new ParticipantLinks(new SimulatedWorld(1).addNode(1, _ -> {}).loop(), context);
+        new ParticipantLinks(new SimulatedWorld(1).addNode(1, _ -> {}).loop(), context, 0, 1);
     byte[] commands = new byte[16];
     links.execute.commands().wrap(commands);
 

@@ -70,11 +70,11 @@ final class CommitBatch {
     for (Delivery delivery : deliveries) {
       ByteSlice positions =
           new ByteSlice().wrap(bytes, delivery.offset + delivery.length, delivery.positionLength);
-      links.send(
-          delivery.stream.shardCode,
+      links.sendUnordered(
           writer ->
               Commit.encodePositions(logTerm, logIndex, positions, writer)
-                  .writeRaw(bytes, delivery.offset, delivery.length));
+                  .writeRaw(bytes, delivery.offset, delivery.length),
+          delivery.stream.shardCode);
     }
   }
 

@@ -119,6 +119,21 @@ public final class Attempt implements AttemptRef {
     }
   }
 
+  /** Takes the state in which {@link #runStep} and the votes so far would have left a member. */
+  void resumeMember(Call call, Cohort cohort, int member) {
+    work = call.getRequest().work();
+    catalogVersion = work.catalogVersion();
+    deadlineMs = call.deadlineMs;
+    stepCount = 1;
+    isLastStep = true;
+    isPreparing = true;
+    phase = Phase.EXECUTING;
+    participantStamp = cohort.participantStamp;
+    participants.copyRange(
+        cohort.participants, cohort.getStartIndex(member), cohort.getEndIndex(member));
+    rounds.resumeMember(cohort);
+  }
+
   private void runWork(Work work, boolean isLastStep) {
     this.work = work;
     this.isLastStep = isLastStep;
@@ -476,7 +491,7 @@ public final class Attempt implements AttemptRef {
     return rejectedMembers;
   }
 
-  private void advanceIfAnswered() {
+  void advanceIfAnswered() {
     if (rounds.getAwaitedCount() > 0
         || (reportersByUncomparedShard != null && refuseIfUncompared(reportersByUncomparedShard))) {
       return;

@@ -18,7 +18,6 @@ final class AttemptPreloader {
   private final long[] sequences = new long[MessageGroup.MAX_SIZE];
 
   /** It keeps the compiler from removing the reads. */
-  @SuppressWarnings("UnusedVariable")
   private int checksum;
 
   AttemptPreloader(TransactionTable table) {
@@ -27,17 +26,38 @@ final class AttemptPreloader {
 
   /** The calls were written by other threads. */
   void preloadCalls(List<? extends Call> calls) {
-    int sum = 0;
-    for (Call call : calls) {
-      sum += call.keyHash;
-    }
-    for (Call call : calls) {
-      sum += call.getRequest().timeoutMs() + (call.key == null ? 0 : call.key[0]);
-    }
+    int sum = preloadRequests(calls);
     for (Call call : calls) {
       sum += preloadBytes(call.getRequest().work().parts());
     }
     checksum = sum;
+  }
+
+  /** Reads what the commits of members log. */
+  void preloadDecisions(List<Call> calls) {
+    int sum = preloadRequests(calls);
+    for (Call call : calls) {
+      Work work = call.getRequest().work();
+      sum += work.fingerprint().length + work.parts().length;
+    }
+    checksum = sum;
+  }
+
+  void preloadCallFields(List<? extends Call> calls) {
+    int sum = 0;
+    for (Call call : calls) {
+      sum += call.keyHash;
+    }
+    checksum = sum;
+  }
+
+  private int preloadRequests(List<? extends Call> calls) {
+    preloadCallFields(calls);
+    int sum = checksum;
+    for (Call call : calls) {
+      sum += call.getRequest().timeoutMs() + (call.key == null ? 0 : call.key[0]);
+    }
+    return sum;
   }
 
   /** Reads each of the first cache lines of an array. */

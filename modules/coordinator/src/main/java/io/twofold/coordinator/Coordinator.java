@@ -83,6 +83,7 @@ public final class Coordinator {
   final Counter deadlockCounter;
   final AttemptPreloader preloader;
   final TransactionStarter starter;
+  final CohortRunner cohortRunner;
   final CallHandler callHandler;
 
   /** Counts an attempt from its prepare requests until it aborts or its commit is acknowledged. */
@@ -113,7 +114,7 @@ public final class Coordinator {
     shardIndex = store.shard().index();
     term = store.term();
     foundingMap = context.foundingMap();
-    table = new TransactionTable(loop, term);
+    table = new TransactionTable(loop, term, this::promoteMember);
     seenIds = new SeenIds(loop::getLimit);
     decisionLog = new DecisionLog(store, decisionGate, retentionPolicy, context.catalog());
 
@@ -149,6 +150,7 @@ public final class Coordinator {
     deadlockCounter = context.meters().counter("twofold.deadlock.wounds");
     inheritedCommitCounter = context.meters().counter("twofold.coordinator.inherited.commits");
     starter = new TransactionStarter(this, store, maxRunningTransactions);
+    cohortRunner = new CohortRunner(this, store, context.meters());
     callHandler = new CallHandler(this, store, seenIds);
     responseHandler = new ResponseHandler(this, store, context.meters());
   }
@@ -284,9 +286,14 @@ public final class Coordinator {
         });
   }
 
+  private Attempt promoteMember(Call call, Cohort cohort, int member) {
+    return cohortRunner.createAttempt(call, cohort, member);
+  }
+
   private void onTick() {
     links.onTick();
     credits.onTick();
+    cohortRunner.onTick();
     table.sweep();
     links.refillResendBudget();
     commitDelivery.onTick(credits);

@@ -61,12 +61,14 @@ final class CoordinatorInspector {
     Map<Transaction, Integer> dependentCounts = countDependents(requestedAttempts);
     Map<Integer, String> leaderAttempts = mapLeaderAttempts();
     List<Inspection.OpenTransaction> all =
-        Stream.concat(
+        Stream.of(
                 coordinator
                     .table
                     .listAttempts()
                     .map(attempt -> describe(attempt.transaction, dependentCounts, leaderAttempts)),
+                coordinator.cohortRunner.waves.listMembers().map(this::describeDecided),
                 coordinator.commitDelivery.describeDeliveries())
+            .flatMap(transactions -> transactions)
             .toList();
     List<Inspection.Deadlock> deadlocks =
         victims.stream()
@@ -151,6 +153,18 @@ final class CoordinatorInspector {
                 && oneShot.attempt.participants.count() == 0
             ? leaderAttempts.get(oneShot.groupKey)
             : null);
+  }
+
+  private Inspection.OpenTransaction describeDecided(Waves.DecidedMember member) {
+    return new Inspection.OpenTransaction(
+        new AttemptId(coordinator.shardIndex, coordinator.term, member.sequence()).toString(),
+        member.call().getRequest().id(),
+        Inspection.State.DECIDING,
+        coordinator.loop.nowMs() - member.call().getArrivalTimeMs(),
+        List.of(),
+        0,
+        0,
+        null);
   }
 
   private static List<String> listAwaitedShards(Enlistments participants) {

@@ -9,8 +9,8 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * What an attempt knows about its participants, which are addressed by index. One array holds an
- * entry for each, and then their vote tokens.
+ * What an attempt or a cohort knows about its participants, which are addressed by index. One array
+ * holds an entry for each, and then their vote tokens.
  */
 public final class Enlistments {
   static final int NOT_FOUND = -1;
@@ -55,6 +55,13 @@ public final class Enlistments {
   private int count;
   private int voteCount;
 
+  public Enlistments() {}
+
+  /** Has room for {@code capacity} participants with tokens of the usual sizes. */
+  Enlistments(int capacity) {
+    bytes = new byte[capacity * (ENTRY_BYTES + LONG_TOKEN_BYTES / 2)];
+  }
+
   public int count() {
     return count;
   }
@@ -81,6 +88,29 @@ public final class Enlistments {
     }
   }
 
+  /** Adds the participants of a further attempt of a cohort, each with {@code flags}. */
+  void appendParts(Work work, int flags) {
+    for (PartCursor part = new PartCursor(work); part.advance(); ) {
+      int index = add(part.shardCode());
+      setInt(index, PART_OFFSET, part.offset());
+      setFlag(index, part.writes() ? flags | WRITTEN : flags, true);
+    }
+  }
+
+  /** Copies the participants of one attempt of a cohort, with their votes. It must be empty. */
+  void copyRange(Enlistments source, int startIndex, int endIndex) {
+    count = endIndex - startIndex;
+    size = count * ENTRY_BYTES;
+    bytes = new byte[size + count * SHORT_TOKEN_BYTES + LONG_TOKEN_BYTES];
+    System.arraycopy(source.bytes, startIndex * ENTRY_BYTES, bytes, 0, size);
+    for (int index = 0; index < count; index++) {
+      if (hasVoted(index)) {
+        setFlag(index, VOTED, false);
+        addVote(index, source.getVoteToken(startIndex + index));
+      }
+    }
+  }
+
   /** Adds a participant and returns its index. */
   public int add(int shardCode) {
     Invariants.check(voteCount == 0, "no participant joins after a vote");
@@ -92,7 +122,11 @@ public final class Enlistments {
   }
 
   int findIndex(int shardCode) {
-    for (int index = 0; index < count; index++) {
+    return findIndex(shardCode, 0, count);
+  }
+
+  int findIndex(int shardCode, int startIndex, int endIndex) {
+    for (int index = startIndex; index < endIndex; index++) {
       if (getShardCode(index) == shardCode) {
         return index;
       }

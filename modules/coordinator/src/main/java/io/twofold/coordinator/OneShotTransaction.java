@@ -64,7 +64,16 @@ final class OneShotTransaction extends Transaction {
   int failedGroupCount;
 
   OneShotTransaction(Coordinator coordinator, Call call) {
-    super(coordinator, call, call.getRequest().fingerprint());
+    this(coordinator, call, takeStartTimeMs(coordinator, call), NEW_SEQUENCE);
+  }
+
+  /** Creates the transaction of a promoted member. */
+  OneShotTransaction(Coordinator coordinator, Call call, Cohort cohort, int member) {
+    this(coordinator, call, cohort.startTimeMs, cohort.getSequence(member));
+  }
+
+  private OneShotTransaction(Coordinator coordinator, Call call, long startTimeMs, long sequence) {
+    super(coordinator, call, call.getRequest().fingerprint(), startTimeMs, sequence);
     this.request = (CoordinatorRequest.OneShot) call.getRequest();
     this.work = request.work();
     this.feedWrites = work.feedWrites();
@@ -240,6 +249,10 @@ final class OneShotTransaction extends Transaction {
 
   @Override
   List<Integer> listStepDigests(boolean isCommitted) {
+    return listStepDigests(request);
+  }
+
+  static List<Integer> listStepDigests(CoordinatorRequest.OneShot request) {
     return List.of(request.callId());
   }
 

@@ -40,6 +40,9 @@ public final class ParticipantLinks {
 
   private long[] leaderChangeTimesMs = {};
 
+  /** The latest tick at which a participant had a new leader, or none. */
+  private long unstableAtMs = Long.MIN_VALUE;
+
   private int resendBudget;
 
   ParticipantLinks(EventLoop loop, ClusterContext context, int coordinatorShard, long term) {
@@ -119,6 +122,11 @@ public final class ParticipantLinks {
     return shardCode < leaderChangeTimesMs.length && leaderChangeTimesMs[shardCode] >= timeMs;
   }
 
+  /** Returns whether every tick since {@code timeMs} has found each participant's former leader. */
+  boolean areLeadersStableSince(long timeMs) {
+    return unstableAtMs < timeMs;
+  }
+
   void refillResendBudget() {
     resendBudget = loop.getLimit(TIMEOUT_RESENDS_PER_TICK);
   }
@@ -131,6 +139,9 @@ public final class ParticipantLinks {
       if (term != leaderTerms[participant.code()]) {
         leaderTerms[participant.code()] = term;
         leaderChangeTimesMs[participant.code()] = loop.nowMs();
+        unstableAtMs = loop.nowMs();
+      } else if (router.getAvailability(participant) != ShardRouter.Availability.AVAILABLE) {
+        unstableAtMs = loop.nowMs();
       }
     }
   }

@@ -6,7 +6,7 @@ public final class ResendTimer {
   public static final int MIN_AGE_MS = 75;
 
   /** A late reply usually means an overloaded leader, not a lost request. */
-  private static final int FIRST_DELAY_MS = 500;
+  static final int FIRST_DELAY_MS = 500;
 
   /** Also bounds the first delay, because a receiver at its memory limit drops large messages. */
   private static final int MAX_DELAY_MS = 1_600;

@@ -11,6 +11,7 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.MessageGroup;
 import io.twofold.runtime.MessageHandler;
+import io.twofold.transaction.AttemptRef;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
 
@@ -44,22 +45,42 @@ final class ResponseHandler implements MessageHandler {
   private void onResponse(int senderNodeId, ParticipantResponse response) {
     response.recordDependencies(store.getDependencies());
     switch (response) {
-      case ParticipantResponse.Executed executed -> {
-        do {
-          passToAttempt(executed);
-        } while (executed.advance());
-      }
+      case ParticipantResponse.Executed executed -> onExecuted(executed);
       case ParticipantResponse.Committed committed ->
           coordinator.commitDelivery.onAcknowledged(committed);
       case ParticipantResponse.Credit credit -> coordinator.credits.recordProbeAnswer(credit);
       case ParticipantResponse.Inquire inquiry -> {
-        if (inquiry.term() <= term && !coordinator.table.isRunning(inquiry)) {
+        if (inquiry.term() <= term && hasEnded(inquiry)) {
           answerInquiry(senderNodeId, inquiry);
         }
       }
       default -> passToAttempt(response);
     }
     coordinator.reportBacklog();
+  }
+
+  private void onExecuted(ParticipantResponse.Executed executed) {
+    CohortRunner cohortRunner = coordinator.cohortRunner;
+    int voteCount = 0;
+    do {
+      if (cohortRunner.tryAcceptVote(executed)) {
+        voteCount++;
+      } else {
+        cohortRunner.decideVoted();
+        passToAttempt(executed);
+      }
+    } while (executed.advance());
+    cohortRunner.decideVoted();
+    for (; voteCount > 0; voteCount--) {
+      coordinator.credits.resumeWaiters(executed.participantCode());
+    }
+  }
+
+  /** Returns whether an attempt has aborted, or has a durable commit (R204). */
+  private boolean hasEnded(AttemptRef attempt) {
+    return !coordinator.table.isRunning(attempt)
+        && !(attempt.term() == term
+            && coordinator.cohortRunner.waves.hasMember(attempt.sequence()));
   }
 
   private void passToAttempt(ParticipantResponse response) {

@@ -81,6 +81,15 @@ final class Rounds {
     stepStartLoopTimeMs = coordinator.loop.nowMs();
   }
 
+  /** Continues the first round of a member that has left {@code cohort}. */
+  void resumeMember(Cohort cohort) {
+    requestNumber = 1;
+    awaitedCount = participants.countFlagged(AWAITED, 0, participants.count());
+    sentAtMs = cohort.sentAtMs;
+    stepStartLoopTimeMs = cohort.sentAtMs;
+    stepStartTimeMs = cohort.startTimeMs;
+  }
+
   /** Sends the next request to each participant that takes part, unless it is postponed. */
   void startRound() {
     requestNumber++;

@@ -34,6 +34,8 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
           ErrorCode.UNAVAILABLE,
           "the timeout passed while an earlier request of this transaction was running");
 
+  static final long NEW_SEQUENCE = 0;
+
   final Coordinator coordinator;
   final @Nullable String id;
 
@@ -63,14 +65,27 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
   boolean isIndexed;
 
   Transaction(Coordinator coordinator, Call call, byte[] fingerprint) {
+    this(coordinator, call, fingerprint, takeStartTimeMs(coordinator, call), NEW_SEQUENCE);
+  }
+
+  /** {@code sequence} is that of a promoted member, or {@link #NEW_SEQUENCE}. */
+  Transaction(
+      Coordinator coordinator, Call call, byte[] fingerprint, long startTimeMs, long sequence) {
     this.coordinator = coordinator;
     this.id = call.getRequest().id();
     this.key = call.key;
     this.keyHash = call.keyHash;
     this.fingerprint = Fingerprints.toStored(fingerprint);
+    this.startTimeMs = startTimeMs;
+    attempt =
+        sequence == NEW_SEQUENCE
+            ? coordinator.table.addAttempt(this)
+            : coordinator.table.addPromoted(this, sequence);
+  }
+
+  static long takeStartTimeMs(Coordinator coordinator, Call call) {
     long nowMs = coordinator.getWallClockMs();
-    startTimeMs = key == null ? nowMs : coordinator.table.takeStartTime(keyHash, nowMs);
-    attempt = coordinator.table.addAttempt(this);
+    return call.key == null ? nowMs : coordinator.table.takeStartTime(call.keyHash, nowMs);
   }
 
   /** All operations ran and are confirmed. After the last step, all writes are prepared. */

@@ -42,7 +42,8 @@ final class TransactionStarter {
       call.reply(refusal);
     } else if (call.getRequest() instanceof CoordinatorRequest.Begin begin) {
       new InteractiveTransaction(coordinator, call, begin).answerBegin(call);
-    } else {
+    } else if (!coordinator.cohortRunner.tryStart(
+        call, (CoordinatorRequest.OneShot) call.getRequest())) {
       coordinator.writeGroups.start(new OneShotTransaction(coordinator, call));
     }
   }
@@ -51,7 +52,8 @@ final class TransactionStarter {
   private @Nullable CoordinatorReply findRefusal(Call call) {
     boolean isPreemptible = call.getRequest().isPreemptible();
     int limit = isPreemptible ? maxRunningTransactions / 2 : maxRunningTransactions;
-    int freeCount = limit - coordinator.table.size();
+    int runningCount = coordinator.table.size() + coordinator.cohortRunner.waves.getMemberCount();
+    int freeCount = limit - runningCount;
     if (freeCount <= 0) {
       return fullRefusal;
     }
@@ -62,8 +64,7 @@ final class TransactionStarter {
       return timeoutRefusal;
     }
     ShardId lagging =
-        coordinator.credits.findShardOverShare(
-            call.getRequest().work(), coordinator.table.size(), freeCount);
+        coordinator.credits.findShardOverShare(call.getRequest().work(), runningCount, freeCount);
     return lagging == null
         ? null
         : createRefusal("shard " + lagging + " has used its share of max_running_transactions");

@@ -40,6 +40,12 @@ final class TransactionTable {
    */
   private static final long MIN_FIRST_SEQUENCE = 1L << 40;
 
+  /** The members of cohorts count from this far above the first attempt, and so never meet one. */
+  private static final long MEMBER_SEQUENCE_OFFSET = 2 * MIN_FIRST_SEQUENCE;
+
+  /** Every lookup of this table promotes the member that it finds. */
+  final CohortTable cohorts;
+
   private final EventLoop loop;
   private final long term;
   private final int keyHashMask;
@@ -74,7 +80,7 @@ final class TransactionTable {
 
   private final SequencedMap<AttemptId, TransactionError> refusals = new LinkedHashMap<>();
 
-  TransactionTable(EventLoop loop, long term) {
+  TransactionTable(EventLoop loop, long term, CohortTable.Promoter promoter) {
     this.loop = loop;
     this.term = term;
     this.keyHashMask = loop.getLimit(KEY_HASH_MASK);
@@ -86,14 +92,16 @@ final class TransactionTable {
             .getLeastSignificantBits();
     this.recent =
         new SequenceRing<>(MIN_FIRST_SEQUENCE + Math.floorMod(digest, MIN_FIRST_SEQUENCE));
+    this.cohorts = new CohortTable(loop, recent.getNextNumber() + MEMBER_SEQUENCE_OFFSET, promoter);
   }
 
   int size() {
-    return recent.size() + lingering.size();
+    return recent.size() + lingering.size() + cohorts.getMemberCount();
   }
 
-  /** Returns every attempt, oldest first. */
+  /** Returns every attempt, about oldest first. */
   Stream<Attempt> listAttempts() {
+    cohorts.promoteCohorts(_ -> true);
     return Stream.concat(lingering.values().stream(), recent.asCollection().stream());
   }
 
@@ -127,6 +135,10 @@ final class TransactionTable {
 
   /** Returns the transaction that has the sole right to decide an id, or null. */
   @Nullable Transaction findByKey(byte[] key, int keyHash) {
+    Attempt promoted = cohorts.promoteMember(cohorts.findSequence(key, keyHash));
+    if (promoted != null) {
+      return promoted.transaction;
+    }
     long sequence = Math.max(firstUnindexedSequence, recent.getFirstNumber());
     for (; sequence < recent.getNextNumber(); sequence++) {
       Attempt attempt = recent.find(sequence);
@@ -182,14 +194,20 @@ final class TransactionTable {
   }
 
   @Nullable Attempt findAttempt(AttemptRef id) {
-    return id.term() == term ? findBySequence(id.sequence()) : null;
+    if (id.term() != term) {
+      return null;
+    }
+    Attempt attempt = findBySequence(id.sequence());
+    return attempt != null ? attempt : cohorts.promoteMember(id.sequence());
   }
 
-  /** Returns whether an attempt has neither aborted nor a durable commit. */
+  /** Returns whether the table has an attempt or a member, which it does not promote. */
   boolean isRunning(AttemptRef id) {
-    return findAttempt(id) != null;
+    return id.term() == term
+        && (findBySequence(id.sequence()) != null || cohorts.findCohort(id.sequence()) != null);
   }
 
+  /** Finds no member of a cohort. */
   @Nullable Attempt findBySequence(long sequence) {
     Attempt attempt = recent.find(sequence);
     return attempt != null ? attempt : lingering.get(sequence);
@@ -198,6 +216,13 @@ final class TransactionTable {
   Attempt addAttempt(Transaction transaction) {
     Attempt attempt = new Attempt(transaction, recent.getNextNumber());
     recent.add(attempt);
+    return attempt;
+  }
+
+  Attempt addPromoted(Transaction transaction, long sequence) {
+    Attempt attempt = new Attempt(transaction, sequence);
+    addToIndex(transaction);
+    lingering.put(sequence, attempt);
     return attempt;
   }
 
@@ -215,11 +240,13 @@ final class TransactionTable {
     }
   }
 
+  boolean hasStartTime(int keyHash) {
+    return !startTimesOfRefusedIds.isEmpty() && startTimesOfRefusedIds.containsKey(keyHash);
+  }
+
   /** Returns the age that a retry keeps, so that it eventually wins its deadlocks. */
   long takeStartTime(int keyHash, long nowMs) {
-    return startTimesOfRefusedIds.containsKey(keyHash)
-        ? startTimesOfRefusedIds.remove(keyHash)
-        : nowMs;
+    return hasStartTime(keyHash) ? startTimesOfRefusedIds.remove(keyHash) : nowMs;
   }
 
   void saveRefusal(AttemptId attempt, TransactionError error) {

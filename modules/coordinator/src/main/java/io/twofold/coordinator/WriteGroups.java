@@ -64,6 +64,7 @@ final class WriteGroups {
   private final ParticipantLinks links;
   private final Counter memberCounter;
   private final long rowMemberBudget;
+  private final int maxMemberBytes;
   private final Int2IntOpenHashMap leaderCountsByKey = new Int2IntOpenHashMap(2_048);
   private final Int2ObjectOpenHashMap<WaitingGroup> waitingGroupsByKey =
       new Int2ObjectOpenHashMap<>();
@@ -77,6 +78,7 @@ final class WriteGroups {
   WriteGroups(
       EventLoop loop, ParticipantLinks links, int maxRunningTransactions, MeterRegistry meters) {
     rowMemberBudget = (long) maxRunningTransactions * ROW_MEMBER_BUDGET_PERCENT / 100;
+    maxMemberBytes = loop.getLimit(MAX_MEMBER_BYTES);
     this.links = links;
     this.loop = loop;
     this.memberCounter = meters.counter("twofold.coordinator.grouped.transactions");
@@ -85,30 +87,69 @@ final class WriteGroups {
   /** Runs a new transaction now, or later in a group. */
   void start(OneShotTransaction transaction) {
     Work work = transaction.getWork();
-    if (work.parts().length > loop.getLimit(MAX_MEMBER_BYTES)
-        || (!work.canJoinGroup() && work.rowKeys().length == 0)) {
+    if (tryLead(work)) {
+      recordLeadership(transaction);
       transaction.run();
       return;
     }
-    int key = work.canJoinGroup() ? work.groupKey() : (int) work.rowKeys()[0];
-    if (work.rowKeys().length > 0) {
-      key = selectBusiestKey(key, work.rowKeys());
-    }
+    int key = selectBusiestKey(getFirstKey(work), work.rowKeys());
     transaction.groupKey = key;
-    if (leaderCountsByKey.putIfAbsent(key, 1) != 0) {
-      if (!Work.isRowGroupKey(key) || admitRowMember(transaction)) {
-        addWaiter(key, transaction);
-      }
-      return;
+    if (!Work.isRowGroupKey(key) || admitRowMember(transaction)) {
+      addWaiter(key, transaction);
     }
-    transaction.isGroupLeader = true;
-    transaction.leadsAllRows = work.rowKeys().length > 0;
+  }
+
+  /**
+   * Returns whether a new transaction may run now, because none of its keys has a leader. It then
+   * leads all of them.
+   */
+  boolean tryLead(Work work) {
+    if (!hasKeys(work)) {
+      return true;
+    }
+    for (long rowKey : work.rowKeys()) {
+      if (leaderCountsByKey.containsKey((int) rowKey)) {
+        return false;
+      }
+    }
+    int key = getFirstKey(work);
+    if (leaderCountsByKey.putIfAbsent(key, 1) != 0) {
+      return false;
+    }
     for (long rowKey : work.rowKeys()) {
       if ((int) rowKey != key) {
         leaderCountsByKey.addTo((int) rowKey, 1);
       }
     }
-    transaction.run();
+    return true;
+  }
+
+  /** Makes a transaction the holder of what {@link #tryLead} has granted to its work. */
+  void recordLeadership(OneShotTransaction transaction) {
+    Work work = transaction.getWork();
+    if (hasKeys(work)) {
+      transaction.groupKey = getFirstKey(work);
+      transaction.isGroupLeader = true;
+      transaction.leadsAllRows = work.rowKeys().length > 0;
+    }
+  }
+
+  /** Ends what {@link #tryLead} has granted to a member of a cohort. */
+  void endLeadership(Work work) {
+    if (hasKeys(work)) {
+      int key = getFirstKey(work);
+      onLeaderEnded(key);
+      endRowLeaderships(work, key);
+    }
+  }
+
+  private boolean hasKeys(Work work) {
+    return work.parts().length <= maxMemberBytes
+        && (work.canJoinGroup() || work.rowKeys().length > 0);
+  }
+
+  private static int getFirstKey(Work work) {
+    return work.canJoinGroup() ? work.groupKey() : (int) work.rowKeys()[0];
   }
 
   private boolean admitRowMember(OneShotTransaction transaction) {
@@ -163,10 +204,14 @@ final class WriteGroups {
     }
     if (transaction.leadsAllRows) {
       transaction.leadsAllRows = false;
-      for (long rowKey : transaction.getWork().rowKeys()) {
-        if ((int) rowKey != transaction.groupKey) {
-          onLeaderEnded((int) rowKey);
-        }
+      endRowLeaderships(transaction.getWork(), transaction.groupKey);
+    }
+  }
+
+  private void endRowLeaderships(Work work, int exceptKey) {
+    for (long rowKey : work.rowKeys()) {
+      if ((int) rowKey != exceptKey) {
+        onLeaderEnded((int) rowKey);
       }
     }
   }

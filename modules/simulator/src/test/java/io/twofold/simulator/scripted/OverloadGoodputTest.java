@@ -1,5 +1,6 @@
 package io.twofold.simulator.scripted;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.ErrorCode;
@@ -325,14 +326,32 @@ final class OverloadGoodputTest extends ScriptedCluster {
       Predicate<Envelope> filter =
           Messages.matchEndpoint(endpoint, ShardId.of(Role.DOCUMENT, index));
       ArrayDeque<Envelope> queue = new ArrayDeque<>();
-      network.drop(filter.and(queue::add));
+      network.drop(filter.and(envelope -> queue.addAll(repeatForEachMember(endpoint, envelope))));
       deliverRepeatedly(queue);
     }
   }
 
+  /** A batch takes the service time of each of its members. */
+  private static List<Envelope> repeatForEachMember(Endpoint endpoint, Envelope envelope) {
+    int memberCount = 1;
+    if (endpoint == Endpoint.PARTICIPANT
+        && ParticipantRequest.decode(envelope.openReader())
+            instanceof ParticipantRequest.Execute member) {
+      while (member.advance()) {
+        memberCount++;
+      }
+    }
+    return Collections.nCopies(memberCount, envelope);
+  }
+
+  /** Delivers a batch with the last of its entries in {@code queue}. */
+  @SuppressWarnings("ReferenceEquality") // A resent message may equal its original.
   private void deliverRepeatedly(ArrayDeque<Envelope> queue) {
     for (int count = 0; count < messagesPerServiceTime && !queue.isEmpty(); count++) {
-      network.deliver(queue.remove());
+      Envelope envelope = queue.remove();
+      if (queue.peek() != envelope) {
+        network.deliver(envelope);
+      }
     }
     world.schedule(MESSAGE_SERVICE_TIME_MS, () -> deliverRepeatedly(queue));
   }

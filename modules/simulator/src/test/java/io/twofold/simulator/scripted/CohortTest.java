@@ -230,9 +230,9 @@ final class CohortTest extends ScriptedCluster {
         yield leader.machine()::resume;
       }
       case UNREACHABLE -> {
- network.isolate(leader.id());
- yield network::heal;
- }
+        network.isolate(leader.id());
+        yield network::heal;
+      }
     };
   }
 

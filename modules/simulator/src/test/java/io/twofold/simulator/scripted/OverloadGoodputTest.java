@@ -1,6 +1,5 @@
 package io.twofold.simulator.scripted;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.ErrorCode;
@@ -18,6 +17,7 @@ import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

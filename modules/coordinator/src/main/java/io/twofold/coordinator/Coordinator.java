@@ -115,7 +115,7 @@ public final class Coordinator {
     term = store.term();
     foundingMap = context.foundingMap();
     table = new TransactionTable(loop, term, this::promoteMember);
-    seenIds = new SeenIds(loop::getLimit);
+    seenIds = new SeenIds(store, table::hashKey);
     decisionLog = new DecisionLog(store, decisionGate, retentionPolicy, context.catalog());
 
     deadlockHistory = new DeadlockHistory(loop);
@@ -276,7 +276,7 @@ public final class Coordinator {
   private void registerHandlers() {
     loop.register(Endpoint.COORDINATOR.getAddress(store.shard()), responseHandler);
     inspector.serve(store.shard());
-    seenIds.scheduleScan(store);
+    seenIds.scheduleScan();
     loop.scheduleRepeating(TICK_MS, this::onTick);
     store.onClose(
         () -> {

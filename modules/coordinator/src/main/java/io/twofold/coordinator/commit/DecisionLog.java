@@ -3,13 +3,13 @@ package io.twofold.coordinator.commit;
 import io.twofold.coordinator.CoordinatorKeys;
 import io.twofold.coordinator.outcome.ImportVisibility;
 import io.twofold.coordinator.outcome.Outcome;
+import io.twofold.coordinator.outcome.OutcomeStore;
 import io.twofold.coordinator.outcome.ResultExpiry;
 import io.twofold.coordinator.outcome.Retention;
 import io.twofold.model.Catalog;
 import io.twofold.model.TimeRanges;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
-import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Invariants;
 import io.twofold.transaction.AttemptRef;
@@ -26,11 +26,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DecisionLog {
   private final ReplicatedStore store;
+  private final OutcomeStore outcomes;
   private final Retention retention;
   private final ResultExpiry resultExpiry;
   private final DecisionGate gate;
   private final ByteWriter outcomeBytes = new ByteWriter();
-  private final ByteSlice valueView = new ByteSlice();
   private final Supplier<Catalog> localCatalog;
   private ImportVisibility importVisibility = new ImportVisibility(Catalog.EMPTY);
 
@@ -42,8 +42,7 @@ public final class DecisionLog {
     this.localCatalog = localCatalog;
     this.store = store;
     this.gate = gate;
-    store.excludeFromCache(CoordinatorKeys.TIMED_OUTCOME);
-    store.excludeFromCache(CoordinatorKeys.PERMANENT_OUTCOME);
+    this.outcomes = new OutcomeStore(store);
     this.retention = new Retention(store, retentionPolicy);
     this.resultExpiry = new ResultExpiry(store, retention, retentionPolicy);
   }
@@ -56,7 +55,7 @@ public final class DecisionLog {
 
   /** Looks up an outcome, which is a fact only after {@link #whenReportable}. */
   public void findOutcome(byte[] key, Consumer<@Nullable Outcome> callback) {
-    store.get(
+    outcomes.findOutcome(
         key,
         value -> callback.accept(value == null ? null : resolveImport(decodeOutcome(key, value))));
   }
@@ -110,20 +109,25 @@ public final class DecisionLog {
     outcomeBytes.truncate(0);
     Outcome.encodeFields(
         attempt, fingerprint, null, results, commitTimeMs, stepDigests, outcomeBytes);
-    writeOutcome(key);
+    checkRetained(key);
+    if (results == null) {
+      outcomes.putImmutableOutcome(key, outcomeBytes, commitTimeMs);
+    } else {
+      outcomes.putOutcome(key, outcomeBytes);
+    }
   }
 
   public void logOutcome(byte[] key, Outcome outcome, Runnable report) {
     outcomeBytes.truncate(0);
     outcome.encode(outcomeBytes);
-    writeOutcome(key);
+    checkRetained(key);
+    outcomes.putOutcome(key, outcomeBytes);
     whenReportable(report);
   }
 
-  private void writeOutcome(byte[] key) {
+  private void checkRetained(byte[] key) {
     long idTimeMs = CoordinatorKeys.decodeTimeMs(key);
     Invariants.check(retention.isRetained(idTimeMs), "an expired id gets no outcome");
-    store.put(ByteSlice.of(key), valueView.wrap(outcomeBytes));
   }
 
   private Outcome decodeOutcome(byte[] key, byte[] value) {

@@ -2,59 +2,58 @@ package io.twofold.coordinator.outcome;
 
 import io.twofold.coordinator.CoordinatorKeys;
 import io.twofold.replication.ReplicatedStore;
+import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import io.twofold.transaction.ScanPage;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Proves without a read of the store that an id is new, and so has no outcome. It has the hashes of
- * the ids that this leader has seen, in a small set for each of the latest intervals of id time.
- * Most ids carry about the present time, so one or two sets are in use and stay in the processor's
- * cache.
+ * Proves without a read of the store that an id is new, and so has no outcome. For a range of id
+ * times it has the hash of every id that this leader has seen, or that an earlier one has decided.
  */
 public final class SeenIds {
-  private static final int INTERVAL_MS = 16;
-  private static final InternalLimit SET_COUNT = new InternalLimit("seen_id_set_count", 256, 2);
-  private static final InternalLimit MAX_SET_SIZE = new InternalLimit("seen_id_set_size", 6_000, 2);
-
   /** The scan for earlier leaders' ids sorts a memtable, which must not slow a failover. */
   private static final InternalLimit SCAN_DELAY_MS =
       new InternalLimit("seen_id_scan_delay_ms", 1_000, 1);
 
-  private final int maxSetSize;
-  private final IntOpenHashSet[] hashSets;
+  private static final InternalLimit SCAN_PAGE_COUNT =
+      new InternalLimit("seen_id_scan_page_count", 1_024, 1);
+  private static final int SCAN_PAGE_BYTES = 128 << 10;
+  private static final byte[] FIRST_KEY = {CoordinatorKeys.TIMED_OUTCOME};
+  private static final byte[] END_KEY = {CoordinatorKeys.TIMED_OUTCOME + 1};
 
-  /** The interval of each set. No id of a later interval with the same index has been seen. */
-  private final long[] intervals;
+  private final ReplicatedStore store;
+  private final EventLoop loop;
+  private final ToIntFunction<byte[]> keyHasher;
+  private final IdHashSets hashes;
 
-  /** No id with an outcome from an earlier leader has a later time. */
-  private long maxInheritedTimeMs = CoordinatorKeys.NO_TIME;
+  /** Within their range, the hashes include those of earlier leaders' ids before this time. */
+  private long scannedEndTimeMs;
 
-  public SeenIds(ToIntFunction<InternalLimit> limits) {
-    maxSetSize = limits.applyAsInt(MAX_SET_SIZE);
-    intervals = new long[limits.applyAsInt(SET_COUNT)];
-    hashSets = new IntOpenHashSet[intervals.length];
-    Arrays.setAll(hashSets, _ -> new IntOpenHashSet());
+  /** The last reading of the clock. It only selects where a hash is kept. */
+  private long wallClockMs;
+
+  public SeenIds(ReplicatedStore store, ToIntFunction<byte[]> keyHasher) {
+    this.store = store;
+    this.keyHasher = keyHasher;
+    loop = store.loop();
+    hashes = new IdHashSets(loop::getLimit);
+    readClock();
   }
 
-  /** Finds the latest time of an id with an outcome. Until then no id is proved to be new. */
-  public void scheduleScan(ReplicatedStore store) {
-    Runnable scan =
-        () ->
-            store.scanReverse(
-                new byte[] {CoordinatorKeys.TIMED_OUTCOME},
-                new byte[] {CoordinatorKeys.TIMED_OUTCOME + 1},
-                1,
-                Integer.MAX_VALUE,
-                last ->
-                    setMaxInheritedTimeMs(
-                        last.isEmpty() ? 0 : CoordinatorKeys.decodeTimeMs(last.getFirst().key())));
-    store.loop().schedule(store.loop().getLimit(SCAN_DELAY_MS), scan);
-  }
-
-  void setMaxInheritedTimeMs(long timeMs) {
-    maxInheritedTimeMs = timeMs;
+  /**
+   * Starts the range after the last stored id of the past, and loads the ids of the future. Until
+   * then no id is proved to be new.
+   */
+  public void scheduleScan() {
+    loop.scheduleRepeating(1_000, this::readClock);
+    loop.schedule(
+        loop.getLimit(SCAN_DELAY_MS),
+        () -> findLastKey(END_KEY, lastKey -> skipPast(lastKey == null ? FIRST_KEY : lastKey)));
   }
 
   /**
@@ -62,18 +61,64 @@ public final class SeenIds {
    * transaction or gets an outcome.
    */
   public boolean add(long idTimeMs, int keyHash) {
-    if (idTimeMs == CoordinatorKeys.NO_TIME) {
-      return false;
+    return hashes.add(idTimeMs, keyHash, wallClockMs) && idTimeMs < scannedEndTimeMs;
+  }
+
+  private void readClock() {
+    wallClockMs = Math.max(0, loop.wallClockMs());
+  }
+
+  private void findLastKey(byte[] toKey, Consumer<byte @Nullable []> callback) {
+    store.scanReverse(
+        FIRST_KEY,
+        toKey,
+        1,
+        Integer.MAX_VALUE,
+        last -> callback.accept(last.isEmpty() ? null : last.getFirst().key()));
+  }
+
+  /** Earlier leaders have stored no key after {@code lastKey}. */
+  private void skipPast(byte[] lastKey) {
+    readClock();
+    byte[] presentKey = CoordinatorKeys.encodeTimePrefix(wallClockMs);
+    findLastKey(
+        presentKey,
+        pastKey -> {
+          if (pastKey != null) {
+            hashes.discardBefore(CoordinatorKeys.decodeTimeMs(pastKey) + 1);
+          }
+          scanRange(presentKey, ScanPage.getResumeKey(lastKey, false));
+        });
+  }
+
+  private void scanRange(byte[] fromKey, byte[] toKey) {
+    if (Arrays.compareUnsigned(fromKey, toKey) >= 0) {
+      scannedEndTimeMs = CoordinatorKeys.NO_TIME;
+      return;
     }
-    long interval = idTimeMs / INTERVAL_MS;
-    int index = (int) (interval % intervals.length);
-    IntOpenHashSet hashes = hashSets[index];
-    if (interval > intervals[index]
-        || (interval == intervals[index] && hashes.size() == maxSetSize)) {
-      // A full set gives up its interval.
-      intervals[index] = interval > intervals[index] ? interval : interval + intervals.length;
-      hashes.clear();
+    int maxCount = loop.getLimit(SCAN_PAGE_COUNT);
+    store.scan(fromKey, toKey, maxCount, SCAN_PAGE_BYTES, page -> addPage(page, toKey));
+  }
+
+  private void addPage(List<ReplicatedStore.Entry> page, byte[] toKey) {
+    if (page.isEmpty()) {
+      scannedEndTimeMs = CoordinatorKeys.NO_TIME;
+      return;
     }
-    return interval == intervals[index] && hashes.add(keyHash) && idTimeMs > maxInheritedTimeMs;
+    for (ReplicatedStore.Entry record : page) {
+      for (ReplicatedStore.Entry outcome : OutcomeBlock.expandRecord(record)) {
+        add(CoordinatorKeys.decodeTimeMs(outcome.key()), keyHasher.applyAsInt(outcome.key()));
+      }
+    }
+    byte[] lastKey = page.getLast().key();
+    scannedEndTimeMs = CoordinatorKeys.decodeTimeMs(lastKey);
+    readClock();
+    if (scannedEndTimeMs < wallClockMs) {
+      // The present has overtaken the scan, which would now read this leader's own outcomes.
+      hashes.discardBefore(wallClockMs);
+      scanRange(CoordinatorKeys.encodeTimePrefix(wallClockMs), toKey);
+    } else if (scannedEndTimeMs < hashes.getEndTimeMs()) {
+      scanRange(ScanPage.getResumeKey(lastKey, false), toKey);
+    }
   }
 }

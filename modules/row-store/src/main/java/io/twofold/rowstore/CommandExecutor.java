@@ -248,15 +248,21 @@ final class CommandExecutor {
         }
       }
     }
+    return (RowHold)
+        lockTable.acquire(branch, key, selectLockMode(branch, layout, command), branch);
+  }
+
+  /** Returns the mode in which a command on one row locks it. */
+  static LockMode selectLockMode(RowBranch branch, TableLayout layout, RowCommand command) {
     boolean isUpgraded =
-        branch.upgradedKeys != null && branch.upgradedKeys.contains(new ByteKey(key.toByteArray()));
+        branch.upgradedKeys != null
+            && branch.upgradedKeys.contains(new ByteKey(command.getKey().toByteArray()));
     // An add under escrow does not know the value that its entry or its dry run would have.
     boolean needsSum =
         command.getType() == RowCommand.Type.ADD
             && (layout.getIndexes().hasAnyColumn(command.getValues())
                 || layout.getDryRunColumns().affectsUpdate(command.getValues()));
-    LockMode mode = isUpgraded || needsSum ? LockMode.EXCLUSIVE : command.getLockMode();
-    return (RowHold) lockTable.acquire(branch, key, mode, branch);
+    return isUpgraded || needsSum ? LockMode.EXCLUSIVE : command.getLockMode();
   }
 
   /** Runs a command under a shared or exclusive lock. */

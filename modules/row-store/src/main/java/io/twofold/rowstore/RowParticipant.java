@@ -28,6 +28,7 @@ import io.twofold.transaction.ParticipantStamp;
 import io.twofold.transaction.ScannedRanges;
 import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.Lock;
+import io.twofold.transaction.lock.LockMode;
 import io.twofold.transaction.lock.LockTable;
 import java.util.List;
 import java.util.Set;
@@ -284,6 +285,18 @@ final class RowParticipant implements Participant<RowBranch> {
       selectExecutor(branch).start(branch);
     } else {
       branch.refuse(outage);
+    }
+  }
+
+  @Override
+  public void preclaimLock(RowBranch branch, ByteSlice bytes) {
+    RowCommand command = new RowCommand().wrap(bytes);
+    boolean locksOneRow =
+        !command.isScan() && !command.isProbe() && command.getType() != RowCommand.Type.LIST_PROBES;
+    TableLayout layout = locksOneRow ? findLayout(RowKeys.decodeTableId(command.getKey())) : null;
+    if (layout != null && branch.getCatalogVersion() >= layout.getAlteredVersion()) {
+      LockMode mode = CommandExecutor.selectLockMode(branch, layout, command);
+      getLockTable().preclaim(branch, command.getKey(), mode);
     }
   }
 

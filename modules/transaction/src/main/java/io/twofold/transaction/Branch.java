@@ -249,6 +249,11 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   }
 
   @Override
+  protected final void preclaimLaterKeys(int maxCount) {
+    getRunner().preclaimLaterKeys(this, maxCount);
+  }
+
+  @Override
   protected final void requestPreemption(TransactionError error) {
     if (isActive()) {
       getRunner().replies.sendPreempt(coordinatorNodeId, this, error);

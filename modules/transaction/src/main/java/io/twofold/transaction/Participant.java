@@ -33,6 +33,9 @@ public interface Participant<A extends Branch> extends LockStore {
    */
   void execute(A branch);
 
+  /** Preclaims the lock that a later command of the running request will take on its key (R221). */
+  void preclaimLock(A branch, ByteSlice command);
+
   /**
    * Proves that everything the attempt has read is still current, with no trust in clocks (R12).
    * Ends with {@link Branch#completeConfirmation}.

@@ -146,11 +146,22 @@ final class RequestRunner<A extends Branch> {
     return arrivingCommands;
   }
 
+  void preclaimLaterKeys(Branch branch, int maxCount) {
+    if (branch.getState() == State.EXECUTING) {
+      CommandCursor later = new CommandCursor().moveTo(branch.getCommands());
+      for (int count = 0; count < maxCount && later.advance().hasCommand(); count++) {
+        participant.preclaimLock(cast(branch), later.bytes());
+      }
+    }
+  }
+
   void onExecuted(Branch branch, @Nullable TransactionError rejection) {
     if (branch.getState() != State.EXECUTING) {
       return;
     }
     Invariants.check(!branch.isWaiting(), "an execution ends with all of its locks granted");
+    // A prepare record lists every hold, so none may be revoked from here on.
+    lockTable.endPreclaims(branch);
     branch.copiedCommands = null;
     boolean isComplete = rejection == null && !branch.hasDiscardedResults();
     if (rejection != null || branch.content != null) {

@@ -39,6 +39,7 @@ final class ContentionExperiment {
   private static final int TIMEOUT_MS = 1_000;
   private static final int VEHICLE_COUNT = 5_000;
   private static final long DEPOT = 0;
+  private static final int DEPOT_COUNT = 75;
 
   enum Mix {
     /** 1,700 check-ins a second. */
@@ -58,7 +59,12 @@ final class ContentionExperiment {
      * 1,000 check-ins a second that read the depot for update, which is far more than it serves. So
      * the commits are as far apart as its lock is held.
      */
-    EXCLUSIVE
+    EXCLUSIVE,
+    /**
+     * 6,500 check-ins a second on 25 depots for each shard, with the latencies of a loaded cluster,
+     * and one caller that reads all depots in a closed loop.
+     */
+    DEPOT_REPORT
   }
 
   private final SimulatedWorld world;
@@ -100,6 +106,8 @@ final class ContentionExperiment {
     if (mix == Mix.EXCLUSIVE) {
       scheduleArrivals(
           "check-in", 1000, () -> runExclusiveCheckIn(1 + random.nextInt(VEHICLE_COUNT)));
+    } else if (mix == Mix.DEPOT_REPORT) {
+      scheduleDepotReport(random);
     } else {
       scheduleOneShots(mix, random);
     }
@@ -115,8 +123,7 @@ final class ContentionExperiment {
         mix == Mix.HOT_DEPOT ? 5000 : 1700,
         () -> checkIn.apply(mix == Mix.FLOOD ? 1 : 1 + random.nextInt(VEHICLE_COUNT)));
     if (mix == Mix.HOT_DEPOT) {
-      world.network().setLatencyUs(300, 1500);
-      world.nodes().forEach(node -> node.setMaxWorkerDelayMs(4));
+      emulateLoadedCluster();
       scheduleOneShotArrivals("restock", 10, () -> List.of(addToRow(DEPOT, 490)));
     }
     if (mix != Mix.CHECK_INS && mix != Mix.FLOOD) {
@@ -133,6 +140,41 @@ final class ContentionExperiment {
     for (long timeMs = 0; mix == Mix.IDLE_HOLDER && timeMs < DURATION_MS; timeMs += 1000) {
       world.schedule(timeMs, this::startIdleHolder);
     }
+  }
+
+  private void scheduleDepotReport(RandomGenerator random) {
+    commitOperations(
+        IntStream.range(0, DEPOT_COUNT)
+            .mapToObj(depot -> ROWS.write(-depot, Integer.MAX_VALUE))
+            .toArray(Operation[]::new));
+    emulateLoadedCluster();
+    scheduleOneShotArrivals(
+        "check-in",
+        6_500,
+        () -> {
+          int vehicle = 1 + random.nextInt(VEHICLE_COUNT);
+          return List.of(
+              addToRow(vehicle, 1),
+              addToRow(-(vehicle % DEPOT_COUNT), -1),
+              DOCUMENTS.write(vehicle, 1));
+        });
+    latenciesUs.put("report", new ArrayList<>());
+    repeatDepotReport(world.nowUs() + 1000 * DURATION_MS);
+  }
+
+  private void repeatDepotReport(long endTimeUs) {
+    if (world.nowUs() < endTimeUs) {
+      List<Operation> reads =
+          IntStream.range(0, DEPOT_COUNT).mapToObj(depot -> ROWS.read(-depot)).toList();
+      CompletableFuture<Reply> reply = sendRequest(new Request.OneShot(null, reads, TIMEOUT_MS));
+      recordReply("report", reply);
+      reply.thenRun(() -> world.schedule(1, () -> repeatDepotReport(endTimeUs)));
+    }
+  }
+
+  private void emulateLoadedCluster() {
+    world.network().setLatencyUs(300, 1500);
+    world.nodes().forEach(node -> node.setMaxWorkerDelayMs(4));
   }
 
   private void scheduleOneShotArrivals(

@@ -23,6 +23,7 @@ import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.SegmentBuilder;
 import io.twofold.transaction.CommandCursor;
 import io.twofold.transaction.CommandResults;
+import io.twofold.transaction.lock.LockMode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -123,6 +124,20 @@ final class CommandRunner {
               (DocumentCommand.Scan) decoded,
               page -> completeGet(branch, decoded.key(), page, page.length))
           .start();
+    }
+  }
+
+  void preclaimLock(DocumentBranch branch, ByteSlice bytes) {
+    boolean isWrite = command.wrap(bytes).changesDocument();
+    ByteKey key = command.copyKey();
+    if (isWrite || command.isRead()) {
+      boolean isExclusive = isWrite || isLockedExclusivelyLater(branch, key);
+      participant
+          .lockTable()
+          .preclaim(
+              branch,
+              ByteSlice.of(key.bytes()),
+              isExclusive ? LockMode.EXCLUSIVE : LockMode.SHARED);
     }
   }
 

@@ -46,6 +46,13 @@ final class CommandView {
     return isWrite() || type == DocumentCommand.RULE_WRITE;
   }
 
+  /** Returns whether the command is a {@link DocumentCommand.Read}. */
+  boolean isRead() {
+    return type == DocumentCommand.GET
+        || type == DocumentCommand.GET_SLICE
+        || type == DocumentCommand.CHECK;
+  }
+
   boolean hasKey(ByteKey other) {
     return key.contentEquals(other.bytes());
   }

@@ -132,6 +132,11 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
   }
 
   @Override
+  public void preclaimLock(DocumentBranch branch, ByteSlice command) {
+    commands.preclaimLock(branch, command);
+  }
+
+  @Override
   public void confirm(DocumentBranch branch) {
     new Confirmation(this, branch).run();
   }

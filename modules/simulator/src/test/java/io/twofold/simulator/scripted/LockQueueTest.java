@@ -82,6 +82,25 @@ final class LockQueueTest extends ScriptedCluster {
     assertThat(submitWaiters(first, 200)).allMatch(reply -> waitFor(reply).isCommitted());
   }
 
+  /** R221. */
+  @ParameterizedTest
+  @EnumSource
+  void requestJoinsTheQueuesOfAllItsKeysAtOnce(StoreKind kind) {
+    startCluster(kind);
+    Tally neighbor = createTally(first.shard());
+    String firstHolder = beginWith(createId(), first.readForUpdate());
+    String secondHolder = beginWith(createId(), neighbor.readForUpdate());
+    CompletableFuture<Reply> wide = submit(createId(), first.read(), neighbor.read());
+    world.runFor(20);
+    CompletableFuture<Reply> later = submit(createId(), neighbor.increment());
+    assertThat(call(createCommit(secondHolder)).isCommitted()).isTrue();
+    world.runFor(40);
+    assertThat(later).isNotDone();
+
+    assertThat(call(createCommit(firstHolder)).isCommitted()).isTrue();
+    assertThat(List.of(wide, later)).allMatch(reply -> waitFor(reply).isCommitted());
+  }
+
   private List<CompletableFuture<Reply>> submitWaiters(int count) {
     return submitWaiters(first, count);
   }

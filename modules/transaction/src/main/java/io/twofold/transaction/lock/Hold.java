@@ -20,6 +20,9 @@ public class Hold {
 
   boolean isPreemptionRequested;
 
+  /** See {@link Preclaims}. */
+  boolean isPreclaim;
+
   /** The requests that have ended without the lock while this was its oldest other hold. */
   int refusalCount;
 

@@ -11,12 +11,16 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** An attempt as one {@link LockTable} sees it. It waits for at most one key at a time. */
+/**
+ * An attempt as one {@link LockTable} sees it. It waits for at most one key at a time, and may have
+ * {@link Preclaims} on others.
+ */
 @SuppressWarnings("ReferenceEquality") // Locks and holds have identity.
 public abstract class LockOwner {
   private static final int MAX_UNINDEXED_HOLDS = 8;
 
   @Nullable Waiter waiter;
+  boolean hasPreclaimed;
   private @Nullable Hold firstHold;
   private @Nullable Hold lastHold;
   private int holdCount;
@@ -71,6 +75,12 @@ public abstract class LockOwner {
 
   /** Called when the owner joins the queue of a lock. */
   protected void onWaitStarted() {}
+
+  /**
+   * Calls {@link LockTable#preclaim} for the keys that the owner will acquire after the one for
+   * which it has begun to wait, examining at most {@code maxCount}.
+   */
+  protected void preclaimLaterKeys(int maxCount) {}
 
   /** Asks the owner's coordinator to abort it with {@code error}, unless its last step has run. */
   protected void requestPreemption(TransactionError error) {}

@@ -28,6 +28,7 @@ public final class LockTable {
   private static final int MAX_ANNOUNCED_COUNT = 192;
 
   final WaitScheduler waits;
+  final Preclaims preclaims;
   private final EventLoop loop;
   private final LockStore store;
   private final int maxUnsortedHoldCount;
@@ -51,6 +52,7 @@ public final class LockTable {
     this.loop = loop;
     this.store = store;
     this.maxUnsortedHoldCount = loop.getLimit(MAX_UNSORTED_HOLD_COUNT);
+    this.preclaims = new Preclaims(this, loop.getLimit(Preclaims.MAX_COUNT));
     this.waits = new WaitScheduler(loop, this, store, settings, waiterBudget, meters, probeStarter);
   }
 
@@ -85,6 +87,7 @@ public final class LockTable {
           ? grant(lock, owner, mode, false)
           : waits.acquire(lock, owner, mode, onGranted);
     }
+    preclaims.removeHold(hold);
     if (lock.mode.covers(mode)) {
       return hold;
     }
@@ -94,6 +97,35 @@ public final class LockTable {
     }
     waits.awaitUpgrade(hold, onGranted);
     return null;
+  }
+
+  /**
+   * Asks for a lock that a waiting owner will {@link #acquire} later, so that its waits overlap. It
+   * may have no effect, and never refuses the owner. See {@link Preclaims}.
+   */
+  public void preclaim(LockOwner owner, ByteSlice key, LockMode mode) {
+    if (preclaims.isFull()) {
+      return;
+    }
+    int hash = LockIndex.hashKey(key.array(), key.offset(), key.length());
+    Lock known = locks.find(hash, key.array(), key.offset(), key.length());
+    Lock lock = known != null ? known : locks.add(store.createLock(), hash, key.toByteArray());
+    if (lock.findHold(owner) != null) {
+      return;
+    }
+    if (lock.queue == null && lock.admitsMode(mode)) {
+      preclaims.addHold(grant(lock, owner, mode, false));
+    } else {
+      waits.preclaim(lock, owner, mode);
+    }
+  }
+
+  /** Ends the owner's preclaims. It keeps the granted ones like any other lock. */
+  public void endPreclaims(LockOwner owner) {
+    if (owner.hasPreclaimed) {
+      preclaims.listWaiters(owner).forEach(waits::cancelWaiter);
+      preclaims.removeOwner(owner);
+    }
   }
 
   /**
@@ -109,6 +141,7 @@ public final class LockTable {
 
   /** Releases one lock early. The owner must not have revealed or written anything under it. */
   public void release(Hold hold) {
+    preclaims.removeHold(hold);
     hold.owner.removeHold(hold);
     removeFromLock(hold);
   }
@@ -133,11 +166,12 @@ public final class LockTable {
     owner.clearHolds();
   }
 
-  /** Cancels the owner's request, if it has one. Its continuation will not run. */
+  /** Cancels the owner's request, if any, whose continuation will not run, and its preclaims. */
   public void cancelWait(LockOwner owner) {
     if (owner.isWaiting()) {
       waits.cancelWait(owner);
     }
+    endPreclaims(owner);
   }
 
   /** Returns the queued request of {@code owner}, or null if it has none. */

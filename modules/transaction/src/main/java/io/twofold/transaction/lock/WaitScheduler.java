@@ -20,6 +20,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The contended locks of a {@link LockTable}: queues their requests and passes the locks on. */
+@SuppressWarnings("ReferenceEquality") // Locks and waiters have identity.
 final class WaitScheduler {
   private static final long STALL_CHECK_INTERVAL_MS = 5;
   private static final long SWEEP_INTERVAL_MS = 25;
@@ -32,6 +33,9 @@ final class WaitScheduler {
 
   /** How long a writer waits for a preemptible reader. */
   private static final long PREEMPTION_DELAY_MS = 100;
+
+  /** A preclaim that others wait for is revoked after this multiple of the stall timeout. */
+  private static final int PRECLAIM_STALL_FACTOR = 4;
 
   private static final TransactionError PREEMPTION_ERROR =
       new TransactionError(
@@ -75,13 +79,44 @@ final class WaitScheduler {
 
   /** Grants a lock that has waiters or a conflicting holder, or queues or refuses the request. */
   @Nullable Hold acquire(Lock lock, LockOwner owner, LockMode mode, Runnable onGranted) {
-    if (lock.queue != null
-        && lock.queue.canJoinHolders(mode, owner.isCommitting(), loop.nowMs(), stallTimeoutMs)) {
-      probes.onChanged(lock.queue);
-      return table.grant(lock, owner, mode, isPassingWaiters(lock));
+    Waiter preclaim = table.preclaims.findWaiter(owner, lock);
+    if (preclaim != null && preclaim.mode == mode) {
+      table.preclaims.removeWaiter(preclaim);
+      preclaim.continuation = onGranted;
+      startWait(preclaim, false);
+      return null;
     }
-    enqueue(lock, owner, mode, null, onGranted);
-    return null;
+    if (preclaim != null) {
+      cancelWaiter(preclaim);
+    }
+    Hold hold = tryJoinHolders(lock, owner, mode);
+    if (hold == null) {
+      enqueue(lock, owner, mode, null, onGranted);
+    }
+    return hold;
+  }
+
+  /** Like {@link #acquire}, for a preclaim. It is omitted where a request would be refused. */
+  void preclaim(Lock lock, LockOwner owner, LockMode mode) {
+    if (requireNonNull(owner.waiter).lock == lock
+        || table.preclaims.findWaiter(owner, lock) != null) {
+      return;
+    }
+    Hold hold = tryJoinHolders(lock, owner, mode);
+    if (hold != null) {
+      table.preclaims.addHold(hold);
+    } else if (lock.queue == null || findRefusal(lock.queue, owner) == null) {
+      table.preclaims.addWaiter(addWaiter(lock, owner, mode, null, () -> {}));
+    }
+  }
+
+  private @Nullable Hold tryJoinHolders(Lock lock, LockOwner owner, LockMode mode) {
+    if (lock.queue == null
+        || !lock.queue.canJoinHolders(mode, owner.isCommitting(), loop.nowMs(), stallTimeoutMs)) {
+      return null;
+    }
+    probes.onChanged(lock.queue);
+    return table.grant(lock, owner, mode, isPassingWaiters(lock));
   }
 
   /** Queues or refuses the upgrade of a lock that has other holders. */
@@ -99,6 +134,7 @@ final class WaitScheduler {
       }
     }
     queue.upgrader = createWaiter(lock, hold.owner, LockMode.EXCLUSIVE, null, onGranted);
+    startWait(queue.upgrader, false);
   }
 
   void cancelWait(LockOwner owner) {
@@ -106,9 +142,14 @@ final class WaitScheduler {
     owner.waiter = null;
     if (waiter != null && waiter.lock.queue != null) {
       recordRefusal(waiter.lock, owner);
-      dequeue(waiter.lock.queue, waiter);
-      onLockChanged(waiter.lock, waiter.lock.queue);
+      cancelWaiter(waiter);
     }
+  }
+
+  void cancelWaiter(Waiter waiter) {
+    WaitQueue queue = requireNonNull(waiter.lock.queue);
+    dequeue(queue, waiter);
+    onLockChanged(waiter.lock, queue);
   }
 
   boolean enqueue(
@@ -118,22 +159,26 @@ final class WaitScheduler {
       @Nullable BooleanSupplier condition,
       Runnable continuation) {
     WaitQueue queue = getOrCreateQueue(lock);
-    if (queue.getSizeFor(owner) >= getQueueLimit()) {
+    Refusal refusal = findRefusal(queue, owner);
+    if (refusal != null) {
       recordRefusal(lock, owner);
-      refuse(owner, queue.getError(Refusal.QUEUE_FULL));
+      refuse(owner, queue.getError(refusal));
       return false;
+    }
+    startWait(addWaiter(lock, owner, mode, condition, continuation), condition == null);
+    return true;
+  }
+
+  private @Nullable Refusal findRefusal(WaitQueue queue, LockOwner owner) {
+    if (queue.getSizeFor(owner) >= getQueueLimit()) {
+      return Refusal.QUEUE_FULL;
     }
     // Without the margin, a queue settles at the length at which half of its waiters time out.
     // The estimate is for the end of the queue.
-    if (owner.getEarlierWaitMs() == 0
-        && loop.nowMs() + 2 * queue.estimateWaitMs() > owner.getLockDeadlineMs()) {
-      recordRefusal(lock, owner);
-      refuse(owner, queue.getError(Refusal.QUEUE_TOO_SLOW));
-      return false;
-    }
-    queue.add(createWaiter(lock, owner, mode, condition, continuation));
-    scheduleStallCheck(lock, queue);
-    return true;
+    boolean isTooSlow =
+        owner.getEarlierWaitMs() == 0
+            && loop.nowMs() + 2 * queue.estimateWaitMs() > owner.getLockDeadlineMs();
+    return isTooSlow ? Refusal.QUEUE_TOO_SLOW : null;
   }
 
   /**
@@ -157,9 +202,26 @@ final class WaitScheduler {
 
   private void dequeue(WaitQueue queue, Waiter waiter) {
     if (queue.remove(waiter)) {
-      Invariants.check(--waiterCount >= 0, "a waiter is dequeued once");
+      if (waiter.isPreclaim) {
+        table.preclaims.removeWaiter(waiter);
+      } else {
+        Invariants.check(--waiterCount >= 0, "a waiter is dequeued once");
+      }
       probes.onChanged(queue);
     }
+  }
+
+  private Waiter addWaiter(
+      Lock lock,
+      LockOwner owner,
+      LockMode mode,
+      @Nullable BooleanSupplier condition,
+      Runnable continuation) {
+    WaitQueue queue = getOrCreateQueue(lock);
+    Waiter waiter = createWaiter(lock, owner, mode, condition, continuation);
+    queue.add(waiter);
+    scheduleStallCheck(lock, queue);
+    return waiter;
   }
 
   private Waiter createWaiter(
@@ -168,30 +230,41 @@ final class WaitScheduler {
       LockMode mode,
       @Nullable BooleanSupplier condition,
       Runnable continuation) {
+    return new Waiter(
+        lock,
+        owner,
+        mode,
+        condition,
+        continuation,
+        nextWaiterSequence++,
+        loop.nowMs(),
+        requireNonNull(lock.queue).computeOrderTimeMs(owner, loop.nowMs()));
+  }
+
+  /** Makes a queued waiter the one that its owner waits for. */
+  private void startWait(Waiter waiter, boolean preclaimsLaterKeys) {
+    LockOwner owner = waiter.owner;
+    WaitQueue queue = requireNonNull(waiter.lock.queue);
     Invariants.check(owner.waiter == null, "an owner waits for one key at a time");
     waitCounter.increment();
     owner.onWaitStarted();
     waiterCount++;
-    awaitedKeys.add(requireNonNull(lock.queue).key, loop.nowMs());
-    Waiter waiter =
-        new Waiter(
-            lock,
-            owner,
-            mode,
-            condition,
-            continuation,
-            nextWaiterSequence++,
-            loop.nowMs(),
-            lock.queue.computeOrderTimeMs(owner, loop.nowMs()));
+    awaitedKeys.add(queue.key, loop.nowMs());
     waiter.timeout =
         loop.schedule(
             Math.max(1, owner.getLockDeadlineMs() - loop.nowMs()), () -> expireWaiter(waiter));
     owner.waiter = waiter;
-    if (owner.isDistributed() || owner.getHoldCount() > 0 || owner.mayGainHoldWhileWaiting()) {
-      requireNonNull(lock.queue).blockingWaiters.add(waiter);
-      probes.onWaiterAdded(lock.queue, waiter);
+    if (preclaimsLaterKeys) {
+      owner.preclaimLaterKeys(loop.getLimit(Preclaims.MAX_COUNT));
     }
-    return waiter;
+    table.preclaims.breakCycles(owner);
+    if (owner.isDistributed()
+        || owner.getHoldCount() > 0
+        || owner.hasPreclaimed
+        || owner.mayGainHoldWhileWaiting()) {
+      queue.blockingWaiters.add(waiter);
+      probes.onWaiterAdded(queue, waiter);
+    }
   }
 
   private WaitQueue getOrCreateQueue(Lock lock) {
@@ -236,6 +309,8 @@ final class WaitScheduler {
         Invariants.check(
             lock.findOldestHoldExcept(waiter.owner) == null, "only a sole holder upgrades");
         lock.mode = LockMode.EXCLUSIVE;
+      } else if (waiter.isPreclaim) {
+        table.preclaims.addHold(table.grant(lock, waiter.owner, waiter.mode, isPassingWaiters));
       } else {
         table.grant(lock, waiter.owner, waiter.mode, isPassingWaiters);
       }
@@ -247,6 +322,7 @@ final class WaitScheduler {
       contendedLocks.remove(lock);
       table.onLockChanged(lock);
     } else {
+      group.forEach(waiter -> table.preclaims.breakCycles(waiter.owner));
       scheduleStallCheck(lock, queue);
     }
   }
@@ -295,12 +371,20 @@ final class WaitScheduler {
           SWEEP_INTERVAL_MS - Math.floorMod(loop.nowMs(), SWEEP_INTERVAL_MS),
           () -> {
             isSweepScheduled = false;
+            revokeStalledPreclaims();
             preemptHolders();
             contendedLocks.forEach(lock -> requestPreemptions(requireNonNull(lock.queue)));
             probes.repeatDueProbes();
             scheduleSweep();
           });
     }
+  }
+
+  private void revokeStalledPreclaims() {
+    long latestGrantTimeMs = loop.nowMs() - PRECLAIM_STALL_FACTOR * stallTimeoutMs;
+    List<Hold> stalled = table.preclaims.listHolds(contendedLocks, latestGrantTimeMs);
+    stalled.forEach(table::release);
+    stalled.forEach(hold -> dispatchWaiters(hold.lock));
   }
 
   /** Refuses the preemptible holders for which a request has waited too long. */

@@ -24,11 +24,14 @@ final class Waiter {
   /** If not null, the request is for this condition rather than for the lock. */
   final @Nullable BooleanSupplier condition;
 
-  final Runnable continuation;
+  Runnable continuation;
   final long sequence;
   final long startTimeMs;
   private final long orderTimeMs;
   private final Contender contender;
+
+  /** See {@link Preclaims}. */
+  boolean isPreclaim;
 
   /** Refuses the request at its deadline. */
   @Nullable Cancellable timeout;

@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.twofold.model.TransactionError;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.transaction.AttemptId;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A lock table on a simulated loop, with owners that record what happens to their requests. */
@@ -59,6 +62,9 @@ final class LockTableFixture {
     /** How long before its arrival a request was sent, by the coordinator's clock. */
     long stepAgeMs;
 
+    /** The locks that it preclaims whenever it begins to wait. */
+    final Map<String, LockMode> laterKeys = new LinkedHashMap<>();
+
     boolean isGranted;
     @Nullable TransactionError error;
     private final Contender contender;
@@ -103,6 +109,11 @@ final class LockTableFixture {
     @Override
     protected boolean isCommitting() {
       return isCommitting;
+    }
+
+    @Override
+    protected void preclaimLaterKeys(int maxCount) {
+      laterKeys.forEach((key, mode) -> table.preclaim(this, ByteSlice.of(toKey(key)), mode));
     }
 
     @Override

@@ -18,8 +18,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random requests, upgrades, releases and delays against the invariants of the lock table. */
 class LockTablePropertyTest {
+  /** The owners of the upper half preclaim. */
+  private static final int SEED_COUNT = 40;
+
   static IntStream listSeeds() {
-    return IntStream.range(0, 20);
+    return IntStream.range(0, SEED_COUNT);
   }
 
   private static final int MAX_PROBE_INTERVAL_MS = 450;
@@ -32,12 +35,12 @@ class LockTablePropertyTest {
     Map<Owner, Map<String, LockMode>> grants = new LinkedHashMap<>();
     Map<Owner, Map.Entry<String, LockMode>> requests = new LinkedHashMap<>();
     List<Owner> owners = new ArrayList<>(Stream.generate(locks::createOwner).limit(12).toList());
-    int keyCount = 1 + seed;
+    int keyCount = 1 + seed % (SEED_COUNT / 2);
 
     for (int step = 0; step < 3000; step++) {
       int index = random.nextInt(owners.size());
       Owner owner = owners.get(index);
-      if (owner.error != null || random.nextInt(2 + seed) == 0) {
+      if (owner.error != null || random.nextInt(1 + keyCount) == 0) {
         grants.remove(owner);
         requests.remove(owner);
         locks.table.releaseAll(owner);
@@ -46,6 +49,10 @@ class LockTablePropertyTest {
         var request =
             Map.entry("key" + random.nextInt(keyCount), LockMode.values()[random.nextInt(3)]);
         requests.put(owner, request);
+        if (seed >= SEED_COUNT / 2 && random.nextBoolean()) {
+          owner.laterKeys.put(
+              "key" + random.nextInt(keyCount), LockMode.values()[random.nextInt(3)]);
+        }
         owner.request(request.getKey(), request.getValue());
       }
       if (random.nextInt(4) == 0) {
@@ -103,6 +110,7 @@ class LockTablePropertyTest {
 
   private static List<List<Blocker>> listBlockersOfEachKey(LockTableFixture locks) {
     return locks.table.getContendedLocks().stream()
+        .filter(lock -> !lock.queue.listWaiters().stream().allMatch(waiter -> waiter.isPreclaim))
         .map(lock -> locks.table.waits.probes.listBlockers(lock, null))
         .toList();
   }

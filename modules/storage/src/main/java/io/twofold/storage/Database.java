@@ -44,10 +44,9 @@ public interface Database extends AutoCloseable {
   void deleteReceivedFiles() throws IOException;
 
   /**
-   * Hints whether the current state serves reads, which need more frequent compactions. A database
-   * that is opened or replaced serves none.
+   * Hints whether the database serves reads, which need more frequent compactions. Does not block.
    */
-  default void setServesReads(boolean servesReads) throws IOException {}
+  default void setServesReads(boolean servesReads) {}
 
   /** Returns the files of the newest committed state. The caller closes them. */
   DatabaseExport exportFiles() throws IOException;

@@ -41,6 +41,7 @@ final class RocksDatabase implements Database {
 
   private volatile RocksInstance current;
   private volatile @Nullable Reservation lastReservation;
+  private volatile boolean servesReads;
   private long nextGeneration = 1;
   private @Nullable RocksMirror mirror;
   private long lastMirrorId;
@@ -243,8 +244,9 @@ final class RocksDatabase implements Database {
   }
 
   @Override
-  public void setServesReads(boolean servesReads) throws IOException {
-    getCurrent().setServesReads(servesReads);
+  public void setServesReads(boolean isServing) {
+    servesReads = isServing;
+    current.setServesReads(isServing);
   }
 
   @Override
@@ -357,6 +359,7 @@ final class RocksDatabase implements Database {
     createMarker(replacement.getDirectory(), MARKER_FILE);
     current.retire();
     current = replacement;
+    replacement.setServesReads(servesReads);
   }
 
   private void checkOpen() throws IOException {

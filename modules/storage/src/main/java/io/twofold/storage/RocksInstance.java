@@ -24,7 +24,7 @@ import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
-import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.MutableDBOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -48,6 +48,9 @@ final class RocksInstance {
   /** A search for small files reads the metadata of all, so it awaits this many new ones. */
   private static final int MIN_NEW_FILE_COUNT = 64;
 
+  /** An opening raises a lower {@code max_open_files} to this. */
+  private static final int MIN_INITIAL_OPEN_FILES = 20;
+
   private static final Pattern FILE_NAME =
       Pattern.compile("CURRENT|(MANIFEST|OPTIONS)-\\d+|\\d+\\.[a-z]+");
 
@@ -56,6 +59,8 @@ final class RocksInstance {
   private final RocksDB rocksDb;
   private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
   private final Set<RocksCheckpoint> checkpoints = ConcurrentHashMap.newKeySet();
+  private final RocksRuns runs;
+  private int maxOpenFiles;
   private volatile boolean retired;
   private volatile boolean closing;
   private volatile boolean closed;
@@ -79,13 +84,18 @@ final class RocksInstance {
   private RocksInstance(Path directory, RocksOptions options) throws IOException {
     this.directory = directory;
     this.options = options;
-    try (Options instanceOptions = options.createInstanceOptions()) {
+    this.maxOpenFiles =
+        Math.max(MIN_INITIAL_OPEN_FILES, options.getOpenFileBudget().computeInitialLimit());
+    try (Options instanceOptions = options.createInstanceOptions(maxOpenFiles)) {
       this.rocksDb = RocksDB.open(instanceOptions, directory.toString());
       skipSequenceZero();
       measureSize();
     } catch (RocksDBException e) {
       throw translateException(e);
     }
+    this.runs = new RocksRuns(this, rocksDb);
+    options.getOpenFileBudget().addInstance(this);
+    options.getScheduler().requestMerges(runs);
   }
 
   /**
@@ -239,18 +249,30 @@ final class RocksInstance {
           measureSize();
           return true;
         });
+    options.getScheduler().requestMerges(runs);
   }
 
-  void setServesReads(boolean servesReads) throws IOException {
-    MutableColumnFamilyOptions changes =
-        MutableColumnFamilyOptions.builder()
-            .setLevel0FileNumCompactionTrigger(RocksOptions.drawCompactionTrigger(servesReads))
-            .build();
-    callNative(
-        () -> {
-          rocksDb.setOptions(changes);
-          return true;
-        });
+  void setServesReads(boolean servesReads) {
+    runs.setServesReads(servesReads);
+    options.getScheduler().requestMerges(runs);
+  }
+
+  /** Called by one thread. */
+  void setMaxOpenFiles(int count) {
+    if (count == maxOpenFiles) {
+      return;
+    }
+    maxOpenFiles = count;
+    try {
+      callNative(
+          () -> {
+            rocksDb.setDBOptions(MutableDBOptions.builder().setMaxOpenFiles(count).build());
+            return true;
+          });
+    } catch (IOException e) {
+      // The limit takes effect before RocksDB stores it.
+      LOG.debug("Cannot store max_open_files of {}", directory, e);
+    }
   }
 
   long getSizeBytes() {
@@ -273,7 +295,7 @@ final class RocksInstance {
     newFileCount.set(0);
     try {
       for (SmallFiles group : callNative(() -> SmallFiles.listGroups(rocksDb))) {
-        callNative(() -> group.tryMerge(rocksDb));
+        callNative(() -> RocksRuns.tryCompactFiles(rocksDb, group.names(), group.level()));
       }
     } catch (IOException e) {
       if (!closing) {
@@ -374,6 +396,7 @@ final class RocksInstance {
       closed = true;
       checkpoints.forEach(RocksCheckpoint::releaseSnapshot);
       rocksDb.close();
+      options.getOpenFileBudget().removeInstance(this);
       return true;
     } finally {
       closeLock.writeLock().unlock();

@@ -1,10 +1,10 @@
 package io.twofold.storage;
 
 import io.twofold.runtime.Settings;
+import io.twofold.runtime.system.ConnectionLimit;
 import io.twofold.storage.sst.SstBuilder;
 import java.util.List;
 import java.util.Properties;
-import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -30,28 +30,7 @@ import org.rocksdb.StringAppendOperator;
 class RocksOptions implements AutoCloseable {
   static final long TARGET_FILE_BYTES = 64L << 20;
 
-  /** The mean number of sorted runs that starts a compaction. A read may consult each of them. */
-  private static final int READ_RUN_COUNT = 10;
-
-  /** The same while nothing reads, for a third less compaction (journal/flat-storage.md). */
-  private static final int UNREAD_RUN_COUNT = 24;
-
-  /** Merging fewer runs at a time would rewrite each record more often. */
-  private static final int MIN_MERGED_RUN_COUNT = 5;
-
-  /** Runs count as equally large if they differ by this much, as checkpoints do. */
-  private static final int RUN_SIZE_TOLERANCE_PERCENT = 30;
-
-  /**
-   * Above this many runs RocksDB merges the newest ones whatever their sizes. At its default, the
-   * trigger, a large database would rewrite one growing run every few checkpoints.
-   */
-  private static final int MAX_RUN_COUNT = 32;
-
   static final int LEVEL0_MAX_FILE_COUNT = 64;
-
-  /** For one shard. A shard above 256 GiB has more files, most of which are rarely read. */
-  private static final int MAX_OPEN_FILE_COUNT = 4096;
 
   /** Small, frequent write-backs leave the log's fdatasync no backlog to wait behind. */
   private static final long WRITE_BACK_BYTES = 256 << 10;
@@ -88,15 +67,23 @@ class RocksOptions implements AutoCloseable {
   private final SstPartitionerFactory keyspacePartitioner = new SstPartitionerFixedPrefixFactory(1);
   private final Cache blockCache;
   private final RateLimiter rateLimiter;
+  private final CompactionScheduler scheduler;
+  private final OpenFileBudget openFiles;
 
   private final Options databaseOptions;
 
   RocksOptions(Settings settings) {
+    this(settings, ConnectionLimit.MAX_OPEN_FILE_COUNT);
+  }
+
+  RocksOptions(Settings settings, long processFileLimit) {
     blockCache =
         new LRUCache(
             settings.get(StorageSettings.BLOCK_CACHE_MEMORY), -1, false, METADATA_CACHE_FRACTION);
     long bytesPerSecond = Math.max(1 << 20, settings.get(StorageSettings.COMPACTION_RATE));
     rateLimiter = new RateLimiter(bytesPerSecond, RATE_LIMIT_PERIOD_MICROS);
+    scheduler = new CompactionScheduler(bytesPerSecond);
+    openFiles = new OpenFileBudget(processFileLimit, scheduler::execute);
 
     databaseOptions =
         createBaseOptions()
@@ -107,17 +94,17 @@ class RocksOptions implements AutoCloseable {
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
             .setSstPartitionerFactory(keyspacePartitioner)
             .setTargetFileSizeBase(TARGET_FILE_BYTES)
-            // The checkpoint writer applies back pressure itself, without blocking a thread.
-            .setLevel0SlowdownWritesTrigger(2 * LEVEL0_MAX_FILE_COUNT)
-            .setLevel0StopWritesTrigger(2 * LEVEL0_MAX_FILE_COUNT)
-            .setMaxBackgroundJobs(3)
+            // The scheduler starts them, and the checkpoint writer applies back pressure.
+            .setDisableAutoCompactions(true)
+            .setNumLevels(MergePicker.LAST_LEVEL + 1)
             .setRateLimiter(rateLimiter)
             .setBytesPerSync(WRITE_BACK_BYTES)
             .setWritableFileMaxBufferSize(WRITE_BACK_BYTES)
             .setWriteBufferSize(WRITE_BUFFER_BYTES)
             .setAllowFAllocate(false)
             .setMaxFileOpeningThreads(1)
-            .setMaxOpenFiles(MAX_OPEN_FILE_COUNT)
+            // Each shard of the table cache rounds its capacity up.
+            .setTableCacheNumshardbits(2)
             .setMaxManifestFileSize(4L << 20)
             .setStatsDumpPeriodSec(0)
             .setStatsPersistPeriodSec(0)
@@ -135,10 +122,6 @@ class RocksOptions implements AutoCloseable {
     properties.setProperty("bottommost_file_compaction_delay", "31536000");
     // Zstandard's default level of 3 is slower, and made documents 4% larger.
     properties.setProperty("compression_opts", "{level=1}");
-    properties.setProperty(
-        "compaction_options_universal",
-        "{min_merge_width=%s;size_ratio=%s;max_read_amp=%s}"
-            .formatted(MIN_MERGED_RUN_COUNT, RUN_SIZE_TOLERANCE_PERCENT, MAX_RUN_COUNT));
     try (DBOptions defaults = new DBOptions();
         ColumnFamilyOptions columnFamilyOptions =
             ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)) {
@@ -161,16 +144,16 @@ class RocksOptions implements AutoCloseable {
         .setPinTopLevelIndexAndFilter(true);
   }
 
-  /** Returns a random trigger, or replicas under equal load would all compact at once. */
-  static int drawCompactionTrigger(boolean servesReads) {
-    int runCount = servesReads ? READ_RUN_COUNT : UNREAD_RUN_COUNT;
-    return runCount + ThreadLocalRandom.current().nextInt(-runCount / 4, runCount / 4 + 1);
+  CompactionScheduler getScheduler() {
+    return scheduler;
   }
 
-  Options createInstanceOptions() throws RocksDBException {
-    Options options =
-        new Options(databaseOptions)
-            .setLevel0FileNumCompactionTrigger(drawCompactionTrigger(false));
+  OpenFileBudget getOpenFileBudget() {
+    return openFiles;
+  }
+
+  Options createInstanceOptions(int maxOpenFiles) throws RocksDBException {
+    Options options = new Options(databaseOptions).setMaxOpenFiles(maxOpenFiles);
     setFileManager(options);
     return options;
   }
@@ -203,6 +186,7 @@ class RocksOptions implements AutoCloseable {
 
   @Override
   public void close() {
+    scheduler.close();
     databaseOptions.close();
     rateLimiter.close();
     blockCache.close();

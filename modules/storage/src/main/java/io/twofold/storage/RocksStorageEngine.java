@@ -19,8 +19,8 @@ import org.rocksdb.RocksDB;
 
 /**
  * One RocksDB instance for each database, all sharing one block cache, one compaction rate limit
- * and one thread pool. Data arrives only as ingested SST files, so RocksDB's log and memtables are
- * idle.
+ * and one {@link CompactionScheduler}. Data arrives only as ingested SST files, so RocksDB's log
+ * and memtables are idle.
  */
 public final class RocksStorageEngine implements StorageEngine {
   private final Path directory;
@@ -177,6 +177,11 @@ public final class RocksStorageEngine implements StorageEngine {
       }
     }
     return sharedBytes;
+  }
+
+  @Override
+  public void setDefersCompactions(boolean defers) {
+    options.getScheduler().setDeferring(defers);
   }
 
   @Override

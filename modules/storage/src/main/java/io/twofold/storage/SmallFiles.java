@@ -2,13 +2,9 @@ package io.twofold.storage;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.rocksdb.CompactionOptions;
-import org.rocksdb.CompressionType;
 import org.rocksdb.LevelMetaData;
 import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileMetaData;
-import org.rocksdb.Status;
 
 /**
  * Adjacent small files of one keyspace and level. Each checkpoint of ascending keys adds one that
@@ -47,23 +43,6 @@ record SmallFiles(int level, List<String> names) {
       }
     }
     return groups.stream().filter(group -> group.names.size() >= MIN_FILE_COUNT).toList();
-  }
-
-  /** Returns false if a compaction or a deletion has taken one of the files meanwhile. */
-  boolean tryMerge(RocksDB rocksDb) throws RocksDBException {
-    try (CompactionOptions options = new CompactionOptions()) {
-      options
-          .setCompression(CompressionType.DISABLE_COMPRESSION_OPTION)
-          .setOutputFileSizeLimit(RocksOptions.TARGET_FILE_BYTES);
-      rocksDb.compactFiles(options, names, level, 0, null);
-      return true;
-    } catch (RocksDBException e) {
-      Status.Code code = e.getStatus() == null ? null : e.getStatus().getCode();
-      if (code != Status.Code.Aborted && code != Status.Code.InvalidArgument) {
-        throw e;
-      }
-      return false;
-    }
   }
 
   /** A file that begins with a deleted range may have an empty smallest key. */

@@ -44,6 +44,11 @@ public interface StorageEngine extends AutoCloseable {
    */
   long measureSharedBytes() throws IOException;
 
+  /**
+   * Hints that only the compactions that keep the databases writable should start. Does not block.
+   */
+  default void setDefersCompactions(boolean defers) {}
+
   /** Closes the engine and every database that is still open. */
   @Override
   void close();

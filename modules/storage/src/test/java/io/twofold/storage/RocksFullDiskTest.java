@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -100,13 +101,22 @@ class RocksFullDiskTest {
 
   @Test
   @EnabledOnOs(OS.LINUX)
-  void databaseStaysWritableAfterALeadershipChangeWithoutSpace() throws IOException {
-    try (StorageEngine engine = RocksStorageEngine.open(directory, Settings.DEFAULTS)) {
-      Database database = engine.openDatabase("row-0");
+  void databaseStaysWritableAfterAChangeOfItsOptionsWithoutSpace() throws IOException {
+    List<Database> others = new ArrayList<>();
+    try (RocksOptions options = new RocksOptions(Settings.DEFAULTS, 16 * 2 * (10 + 64));
+        Database database = openDatabase("row-0", options)) {
       // RocksDB stages its changed options under its next file number.
       List<Path> links = linkToFullDevice("row-0/0000000001/OPTIONS-%06d.dbtmp");
 
-      assertThatThrownBy(() -> database.setServesReads(true)).isInstanceOf(DiskFullException.class);
+      // The 17th database lowers each one's limit of 64 table files.
+      while (others.size() < 16) {
+        others.add(openDatabase("document-" + others.size(), options));
+      }
+      CompletableFuture.runAsync(() -> {}, options.getScheduler()::execute).join();
+      others.forEach(Database::close);
+      assertThat(links)
+          .as("RocksDB deletes the file that it failed to write")
+          .anyMatch(link -> !Files.isSymbolicLink(link));
 
       for (Path link : links) {
         Files.deleteIfExists(link);

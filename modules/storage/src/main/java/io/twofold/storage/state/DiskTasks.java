@@ -185,16 +185,6 @@ final class DiskTasks {
         () -> callback.accept(false));
   }
 
-  /** Runs {@link Database#setServesReads}, which takes effect on a full disk too. */
-  void setServesReads(Database database, boolean servesReads) {
-    Task<Boolean> task =
-        () -> {
-          database.setServesReads(servesReads);
-          return true;
-        };
-    write(task, _ -> {}, () -> {});
-  }
-
   <T> void write(Task<T> task, Consumer<T> callback, Runnable onDiskFull) {
     write(writer, task, callback, onDiskFull);
   }

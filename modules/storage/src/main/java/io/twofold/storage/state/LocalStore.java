@@ -150,7 +150,7 @@ public final class LocalStore {
   /** Returns the state of a new leader, which is valid until {@link #endLeadership}. */
   public LeaderState beginLeadership() {
     filters.enable();
-    diskTasks.setServesReads(database, true);
+    database.setServesReads(true);
     ReadCache cache = resources.acquireCache(filters, loop.random().nextLong());
     leaderState = new LeaderState(this, loop, cache, resources);
     return leaderState;
@@ -159,7 +159,7 @@ public final class LocalStore {
   public void endLeadership() {
     if (leaderState != null) {
       filters.disable();
-      diskTasks.setServesReads(database, false);
+      database.setServesReads(false);
       resources.releaseCache(leaderState.close());
       leaderState = null;
     }

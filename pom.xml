@@ -26,6 +26,7 @@
     <module>modules/local-databases</module>
     <module>modules/raft</module>
     <module>modules/storage</module>
+    <module>modules/object-store</module>
     <module>modules/replication</module>
     <module>modules/transaction</module>
     <module>modules/topology</module>
@@ -177,6 +178,16 @@
         <groupId>org.hdrhistogram</groupId>
         <artifactId>HdrHistogram</artifactId>
         <version>2.2.2</version>
+      </dependency>
+      <dependency>
+        <groupId>com.google.guava</groupId>
+        <artifactId>guava</artifactId>
+        <version>33.6.0-android</version>
+      </dependency>
+      <dependency>
+        <groupId>com.github.luben</groupId>
+        <artifactId>zstd-jni</artifactId>
+        <version>1.5.7-9</version>
       </dependency>
       <dependency>
         <groupId>at.yawk.lz4</groupId>

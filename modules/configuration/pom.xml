@@ -14,6 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>io.twofold</groupId>
+      <artifactId>twofold-archive</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.twofold</groupId>
       <artifactId>twofold-s3</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -19,6 +19,15 @@
     </dependency>
     <dependency>
       <groupId>io.twofold</groupId>
+      <artifactId>twofold-object-store</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.twofold</groupId>
       <artifactId>twofold-simulated-runtime</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

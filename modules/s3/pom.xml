@@ -9,12 +9,12 @@
   </parent>
 
   <artifactId>twofold-s3</artifactId>
-  <description>The archive's object store in an S3-compatible service.</description>
+  <description>An object store in an S3-compatible service.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.twofold</groupId>
-      <artifactId>twofold-archive</artifactId>
+      <artifactId>twofold-object-store</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -30,6 +30,10 @@
           <artifactId>apache-client</artifactId>
         </exclusion>
       </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
     </dependency>
     <dependency>
       <groupId>software.amazon.awssdk</groupId>

@@ -9,6 +9,7 @@ import io.twofold.model.KeyType;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.SqlTraits;
 import io.twofold.model.TableSchema;
+import io.twofold.model.Tiering;
 import io.twofold.model.Value;
 import io.twofold.model.WeakCache;
 import java.util.LinkedHashMap;
@@ -320,7 +321,8 @@ public final class SchemaProtos {
             .toList(),
         null,
         proto.getExpiryPoliciesList().stream().map(ExpiryProtos::fromProto).toList(),
-        proto.getFormerDefinitionsList().stream().map(SchemaProtos::fromProto).toList());
+        proto.getFormerDefinitionsList().stream().map(SchemaProtos::fromProto).toList(),
+        Tiering.NONE);
   }
 
   private static TableSchema fromProto(Proto.TableSchema proto, boolean isStored) {

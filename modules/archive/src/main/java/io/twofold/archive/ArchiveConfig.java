@@ -11,6 +11,7 @@ import io.twofold.runtime.Setting;
 import io.twofold.runtime.Settings;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.ClusterState;
+import io.twofold.topology.metadata.ColdSettings;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -177,7 +178,11 @@ public record ArchiveConfig(ArchiveTarget target, String retention, Mode mode) {
   }
 
   ClusterMetadata applyTo(ClusterMetadata metadata) {
-    ClusterState state = metadata.state();
+    ClusterState state =
+        (mode == Mode.RUNNING
+                ? ColdSettings.addUnpinnedArchive(metadata, target.archiveId())
+                : metadata)
+            .state();
     ArchiveConfig former = find(metadata);
     if (former != null && !former.target.archiveId().equals(target.archiveId())) {
       state =

@@ -1,14 +1,14 @@
 package io.twofold.archive;
 
 import io.twofold.archive.format.Archive;
-import io.twofold.archive.store.ArchiveUrl;
-import io.twofold.archive.store.ObjectStore;
+import io.twofold.objectstore.ObjectStore;
+import io.twofold.objectstore.StoreUrl;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** A node's connection to the store of the archive that it used last. Blocks. Thread-safe. */
 public final class ArchiveConnection implements AutoCloseable {
-  private record OpenStore(ArchiveUrl url, ObjectStore store) {}
+  private record OpenStore(StoreUrl url, ObjectStore store) {}
 
   private record OpenArchive(ArchiveTarget target, ObjectStore store, Archive archive) {}
 
@@ -32,7 +32,7 @@ public final class ArchiveConnection implements AutoCloseable {
 
   /** Throws unless the target's location still holds that archive. */
   public Archive reopenArchive(ArchiveTarget target) throws IOException {
-    ArchiveUrl url = ArchiveUrl.parse(target.url());
+    StoreUrl url = StoreUrl.parse(target.url());
     ObjectStore store = getStore(url);
     Archive archive = Archive.open(store, url);
     if (!archive.getHeader().archiveId().equals(target.archiveId())) {
@@ -44,7 +44,7 @@ public final class ArchiveConnection implements AutoCloseable {
     return archive;
   }
 
-  private synchronized ObjectStore getStore(ArchiveUrl url) throws IOException {
+  private synchronized ObjectStore getStore(StoreUrl url) throws IOException {
     OpenStore current = openStore;
     if (current == null || !current.url.equals(url)) {
       close();

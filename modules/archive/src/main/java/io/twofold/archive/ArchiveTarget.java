@@ -7,7 +7,7 @@ import io.twofold.runtime.Message;
 /**
  * One archive.
  *
- * @param url the text of an {@link io.twofold.archive.store.ArchiveUrl}
+ * @param url the text of an {@link io.twofold.objectstore.StoreUrl}
  * @param archiveId tells it from an earlier or later archive at the same URL
  */
 public record ArchiveTarget(String url, String archiveId) implements Message {

@@ -3,9 +3,9 @@ package io.twofold.archive;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.TwofoldException;
+import io.twofold.objectstore.ObjectStore;
 import io.twofold.snapshot.cut.ShardResponse;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -23,18 +23,11 @@ public interface BlockingTask<T> {
               try {
                 return task.run();
               } catch (IOException e) {
-                throw TwofoldException.unavailable(describeException(e));
+                throw TwofoldException.unavailable(ObjectStore.describeException(e));
               }
             },
             worker)
         .whenCompleteAsync((_, _) -> {}, loop);
-  }
-
-  /** Adds the kind of a {@link FileSystemException} whose message is only a path. */
-  static String describeException(IOException exception) {
-    return exception instanceof FileSystemException failure && failure.getReason() == null
-        ? failure.getMessage() + ": " + failure.getClass().getSimpleName()
-        : String.valueOf(exception.getMessage());
   }
 
   /** Returns the message for operators of a future's failure. An unexpected one is logged. */

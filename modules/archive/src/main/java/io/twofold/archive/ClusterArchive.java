@@ -7,8 +7,6 @@ import io.twofold.archive.driver.ArchiveDriver;
 import io.twofold.archive.driver.DriverContext;
 import io.twofold.archive.format.Archive;
 import io.twofold.archive.format.ArchiveHeader;
-import io.twofold.archive.store.ArchiveUrl;
-import io.twofold.archive.store.ObjectStore;
 import io.twofold.model.ArchiveService;
 import io.twofold.model.ArchiveStatus;
 import io.twofold.model.ArchiveVerification;
@@ -16,6 +14,8 @@ import io.twofold.model.ChangeToken;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ShardId;
 import io.twofold.model.TwofoldException;
+import io.twofold.objectstore.ObjectStore;
+import io.twofold.objectstore.StoreUrl;
 import io.twofold.replication.Dependencies;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.LeaderService;
@@ -112,7 +112,7 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
   public CompletableFuture<ArchiveStatus> startArchive(
       String url, @Nullable String retention, @Nullable ChangeToken token) {
     return CompletableFuture.completedFuture(url)
-        .thenApply(ArchiveUrl::parse)
+        .thenApply(StoreUrl::parse)
         .thenCompose(parsed -> recordStart(parsed, retention, token))
         .thenCompose(_ -> getArchiveStatus());
   }
@@ -153,7 +153,7 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
   }
 
   private CompletableFuture<?> recordStart(
-      ArchiveUrl url, @Nullable String retention, @Nullable ChangeToken token) {
+      StoreUrl url, @Nullable String retention, @Nullable ChangeToken token) {
     if (retention != null) {
       ArchiveConfig.validateRetention(retention);
     }
@@ -184,7 +184,7 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
         || settings.get(TopologySettings.DOCUMENT_STORE_SERVERS) > 0;
   }
 
-  private CompletableFuture<PreparedTarget> prepareTarget(ArchiveUrl url) {
+  private CompletableFuture<PreparedTarget> prepareTarget(StoreUrl url) {
     requireNoOtherArchive(topology.getMetadata(), url.toString());
     String historyId = topology.getServedHistory().historyId();
     if (historyId == null) {
@@ -208,7 +208,7 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
           } catch (IOException e) {
             throw createRefusal(
                 "cannot start an archive at %s: %s"
-                    .formatted(url, BlockingTask.describeException(e)));
+                    .formatted(url, ObjectStore.describeException(e)));
           }
           if (!header.historyId().equals(historyId)) {
             throw TwofoldException.invalid(

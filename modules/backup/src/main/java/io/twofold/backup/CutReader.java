@@ -2,6 +2,7 @@ package io.twofold.backup;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Tiering;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
@@ -50,9 +51,11 @@ final class CutReader implements AutoCloseable {
             cut.lease().getRenewalIntervalMs(), () -> broadcastRequest(Kind.RENEW));
   }
 
+  /** A backup holds the bodies of cold documents, so its catalog names no cold tier. */
   Catalog readCatalog() {
     return CatalogCodec.decode(
-        callView(cut.views().getFirst(), cut.createRequest(Kind.GET_CATALOG)));
+            callView(cut.views().getFirst(), cut.createRequest(Kind.GET_CATALOG)))
+        .withTiering(Tiering.NONE);
   }
 
   String getHistoryId() {

@@ -8,6 +8,7 @@ import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.ColdService;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ImportStep;
 import io.twofold.model.Inspection;
@@ -157,6 +158,11 @@ final class FakeCluster implements TransactionService, ClusterService {
 
   @Override
   public CompletableFuture<ImportStep.Response> runImportStep(ImportStep step) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public ColdService getColdTier() {
     throw new UnsupportedOperationException();
   }
 

@@ -1,8 +1,6 @@
 package io.twofold.cli;
 
 import io.twofold.archive.format.Archive;
-import io.twofold.archive.store.ArchiveUrl;
-import io.twofold.archive.store.DirectoryObjectStore;
 import io.twofold.bench.BenchmarkTarget;
 import io.twofold.bench.ClusterOperator;
 import io.twofold.bench.NodeProcesses;
@@ -12,6 +10,8 @@ import io.twofold.configuration.CommandException;
 import io.twofold.localcluster.Installation;
 import io.twofold.localcluster.LocalCluster;
 import io.twofold.model.ClusterStatus;
+import io.twofold.objectstore.DirectoryObjectStore;
+import io.twofold.objectstore.StoreUrl;
 import io.twofold.runtime.system.SystemRuntime;
 import io.twofold.storage.Directories;
 import io.twofold.topology.ClusterConfig;
@@ -108,8 +108,7 @@ final class LocalOperator implements ClusterOperator, AutoCloseable {
     try {
       Archive archive =
           Archive.open(
-              new DirectoryObjectStore(archiveDirectory),
-              new ArchiveUrl.Directory(archiveDirectory));
+              new DirectoryObjectStore(archiveDirectory), new StoreUrl.Directory(archiveDirectory));
       new ArchiveRestore(archive, null)
           .restoreLocalCluster(
               new ClusterConfig(

@@ -1,6 +1,7 @@
 package io.twofold.cli;
 
 import io.twofold.backup.BackupException;
+import io.twofold.cli.admin.ColdCommand;
 import io.twofold.cli.admin.CollectionCommand;
 import io.twofold.cli.admin.ExpiryCommand;
 import io.twofold.cli.admin.FeedCommand;
@@ -66,6 +67,7 @@ public final class Main {
           MergeReportsCommand.class,
           VerifyCommand.class,
           ArchiveCommand.class,
+          ColdCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
           ExportCommand.class,

@@ -16,6 +16,7 @@ import io.twofold.model.ShardCounts;
 import io.twofold.runtime.Settings;
 import io.twofold.runtime.process.Waiting;
 import io.twofold.s3.ObjectStoreContract;
+import io.twofold.s3.RangeFaultProxy;
 import io.twofold.s3.S3Access;
 import io.twofold.s3.SeaweedServer;
 import java.io.IOException;
@@ -169,6 +170,16 @@ class ArchiveCommandsTest {
 
   @Nested
   class OnS3 extends ObjectStoreContract {
+    @Test
+    void coldReadsSurviveTheFaultsOfABucket() throws Exception {
+      try (SingleNodeCluster cluster = new SingleNodeCluster(directory);
+          RangeFaultProxy proxy = new RangeFaultProxy(server.getAccess())) {
+        writeCredentials(
+            directory.resolve("cluster"), proxy.getAccess(), server.getAccess().secretAccessKey());
+        ColdCommandsTest.checkFaultsOfABucket(cluster, proxy, server.getAccess());
+      }
+    }
+
     @Test
     void bucketArchiveRestoresWithTheKeysOfACredentialsFile() throws Exception {
       String url = "s3://" + SeaweedServer.BUCKET + "/fleet";

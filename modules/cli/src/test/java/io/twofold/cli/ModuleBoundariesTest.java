@@ -37,32 +37,34 @@ class ModuleBoundariesTest {
       raft                 | runtime
       storage              | runtime
       replication          | model runtime raft storage
+      objectstore          | model runtime storage
+      document.cold        | model runtime objectstore
       document.json        | model runtime
-      document.store       | model runtime replication document.json
+      document.store       | model runtime replication document.json document.cold
       transaction          | model runtime replication api
       rowstore             | model runtime replication transaction api.wire
-      document.participant | model runtime replication transaction api.wire document.json document.store document.external
+      document.participant | model runtime replication transaction api.wire document.json document.store document.external document.cold
       document.external    | model runtime replication document.json document.store
       mongodb              | model runtime replication document.json document.store document.external
       postgres             | model runtime replication rowstore transaction.textheld
       coordinator          | model runtime replication transaction api
       api                  | model
       client               | model api
-      archive              | model runtime api raft storage replication topology snapshot backup
-      s3                   | archive.store
+      archive              | model runtime api raft storage replication topology snapshot backup objectstore document.participant
+      s3                   | objectstore
       checker              | model
       bench                | model api client
       topology             | model runtime raft replication api
       snapshot             | model runtime raft storage replication transaction api topology rowstore document coordinator
       backup               | model runtime storage replication transaction topology rowstore document coordinator snapshot
-      node                 | model runtime raft storage replication transaction api topology rowstore document coordinator snapshot archive
+      node                 | model runtime raft storage replication transaction api topology rowstore document coordinator snapshot archive objectstore
       server               | model runtime api coordinator
-      embedded             | model runtime storage topology node server client archive.store
+      embedded             | model runtime storage topology node server client objectstore
       databases            | runtime
-      configuration        | model runtime storage topology document.participant backup node server archive.store s3
+      configuration        | model runtime storage topology document.participant backup node server objectstore s3
       localcluster         | model runtime storage replication topology rowstore postgres mongodb databases client bench configuration
       transfer             | model runtime storage replication transaction api.wire topology rowstore document coordinator node.imports postgres mongodb backup server client configuration
-      simulator            | model runtime simulation raft storage replication transaction api topology rowstore document coordinator snapshot backup node checker archive
+      simulator            | model runtime simulation raft storage replication transaction api topology rowstore document coordinator snapshot backup node checker archive objectstore
       """;
 
   static Stream<String[]> listDependencies() {

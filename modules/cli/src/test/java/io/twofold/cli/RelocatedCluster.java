@@ -1,7 +1,6 @@
 package io.twofold.cli;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.twofold.archive.store.DirectoryObjectStore;
 import io.twofold.configuration.ConfigFile;
 import io.twofold.configuration.credentials.DatabaseUrls;
 import io.twofold.localcluster.LocalCluster;
@@ -14,6 +13,7 @@ import io.twofold.node.ExternalDatabases;
 import io.twofold.node.MachineLoad;
 import io.twofold.node.Node;
 import io.twofold.node.NodeLeases;
+import io.twofold.objectstore.DirectoryObjectStore;
 import io.twofold.replication.external.NodeLease;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.NodeRuntime;

@@ -23,6 +23,7 @@ import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.ColdService;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ImportStep;
 import io.twofold.model.Inspection;
@@ -389,6 +390,11 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
   @Override
   public ArchiveService getArchive() {
     return new ArchiveClient(this, unaryCaller);
+  }
+
+  @Override
+  public ColdService getColdTier() {
+    return new ColdClient(this, unaryCaller);
   }
 
   @Override

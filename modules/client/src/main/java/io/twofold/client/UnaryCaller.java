@@ -53,6 +53,8 @@ final class UnaryCaller {
       Set.of(
           TwofoldGrpc.getChangeSchemaMethod(),
           TwofoldGrpc.getChangeClusterMethod(),
+          TwofoldGrpc.getSetTieringMethod(),
+          TwofoldGrpc.getStartColdTierMethod(),
           TwofoldGrpc.getStartArchiveMethod(),
           TwofoldGrpc.getStopArchiveMethod());
 

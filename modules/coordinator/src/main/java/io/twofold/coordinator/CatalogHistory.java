@@ -1,6 +1,7 @@
 package io.twofold.coordinator;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.Tiering;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashSet;
@@ -71,7 +72,10 @@ final class CatalogHistory {
     return next.version() > previous.version() && omitStores(previous).equals(omitStores(next));
   }
 
-  /** A field that the catalog gains must be passed here, and so counts as affecting every store. */
+  /**
+   * A field that the catalog gains must be passed here, and so counts as affecting every store. No
+   * binding depends on the tiering.
+   */
   private static Catalog omitStores(Catalog catalog) {
     return new Catalog(
         0,
@@ -85,7 +89,8 @@ final class CatalogHistory {
         catalog.detachments(),
         catalog.changedShardMap(),
         catalog.expiryPolicies(),
-        List.of());
+        List.of(),
+        Tiering.NONE);
   }
 
   /** A foreign key makes a write depend on a second table, so each end counts with the other. */

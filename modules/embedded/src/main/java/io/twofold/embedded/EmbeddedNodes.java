@@ -2,10 +2,10 @@ package io.twofold.embedded;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.twofold.archive.store.DirectoryObjectStore;
 import io.twofold.node.ExternalDatabases;
 import io.twofold.node.MachineLoad;
 import io.twofold.node.Node;
+import io.twofold.objectstore.DirectoryObjectStore;
 import io.twofold.runtime.system.JvmMemory;
 import io.twofold.runtime.system.SystemDisk;
 import io.twofold.runtime.system.SystemRuntime;

@@ -41,7 +41,8 @@ public record Catalog(
     List<Detachment> detachments,
     @Nullable ShardMap changedShardMap,
     List<ExpiryPolicy> expiryPolicies,
-    List<Catalog> formerDefinitions) {
+    List<Catalog> formerDefinitions,
+    Tiering tiering) {
   public static final long NO_FEED = 0;
 
   public static final Catalog EMPTY = new Catalog(0, 1, Map.of(), Map.of());
@@ -228,7 +229,8 @@ public record Catalog(
         List.of(),
         null,
         List.of(),
-        List.of());
+        List.of(),
+        Tiering.NONE);
   }
 
   /** Returns this version's shard map, in a cluster that was founded with {@code foundingMap}. */
@@ -250,7 +252,8 @@ public record Catalog(
         detachments,
         newMap,
         expiryPolicies,
-        formerDefinitions);
+        formerDefinitions,
+        tiering);
   }
 
   /** Returns the ids of the tables and collections for which a binding to {@code since} holds. */
@@ -301,7 +304,8 @@ public record Catalog(
         detachments,
         changedShardMap,
         newPolicies,
-        formerDefinitions);
+        formerDefinitions,
+        tiering);
   }
 
   public Optional<Detachment> findDetachment(int storeId) {
@@ -335,7 +339,8 @@ public record Catalog(
         newDetachments,
         changedShardMap,
         expiryPolicies,
-        formerDefinitions);
+        formerDefinitions,
+        tiering);
   }
 
   private boolean isLockedAfter(StoreName store, long since) {
@@ -378,7 +383,8 @@ public record Catalog(
         detachments,
         changedShardMap,
         expiryPolicies,
-        formerDefinitions);
+        formerDefinitions,
+        tiering);
   }
 
   /** Returns the next version, or this one if it has {@code newImports}. */
@@ -397,7 +403,8 @@ public record Catalog(
             detachments,
             changedShardMap,
             expiryPolicies,
-            formerDefinitions);
+            formerDefinitions,
+            tiering);
   }
 
   /**
@@ -435,7 +442,8 @@ public record Catalog(
         detachments,
         changedShardMap,
         expiryPolicies,
-        formerDefinitions);
+        formerDefinitions,
+        tiering);
   }
 
   public Catalog withFormerDefinitions(List<Catalog> definitions) {
@@ -451,7 +459,8 @@ public record Catalog(
         detachments,
         changedShardMap,
         expiryPolicies,
-        definitions);
+        definitions,
+        tiering);
   }
 
   public Catalog withVersion(long newVersion) {
@@ -467,7 +476,25 @@ public record Catalog(
         detachments,
         changedShardMap,
         expiryPolicies,
-        formerDefinitions);
+        formerDefinitions,
+        tiering);
+  }
+
+  public Catalog withTiering(Tiering newTiering) {
+    return new Catalog(
+        version,
+        nextId,
+        tables,
+        collections,
+        importedCatalogs,
+        feedId,
+        pendingChanges,
+        imports,
+        detachments,
+        changedShardMap,
+        expiryPolicies,
+        formerDefinitions,
+        newTiering);
   }
 
   public boolean hasFeed() {
@@ -507,7 +534,8 @@ public record Catalog(
         detachments,
         changedShardMap,
         expiryPolicies,
-        formerDefinitions);
+        formerDefinitions,
+        tiering);
   }
 
   /** Returns the next version, or this one if no change up to {@code lastVersion} is pending. */
@@ -528,7 +556,8 @@ public record Catalog(
             detachments,
             changedShardMap,
             expiryPolicies,
-            formerDefinitions);
+            formerDefinitions,
+            tiering);
   }
 
   /** Returns the id of an operation's table or collection, or throws like {@link #getTable}. */
@@ -581,7 +610,8 @@ public record Catalog(
         detachments,
         changedShardMap,
         expiryPolicies,
-        formerDefinitions);
+        formerDefinitions,
+        tiering);
   }
 
   /** Returns a table, or throws an INVALID {@link TwofoldException}. */
@@ -698,7 +728,10 @@ public record Catalog(
         detachments,
         changedShardMap,
         ExpiryChanges.followChange(this, change),
-        formerDefinitions);
+        formerDefinitions,
+        change instanceof SchemaChange.DropCollection drop
+            ? tiering.withoutPolicy(getCollection(drop.name()).id)
+            : tiering);
   }
 
   static void requireSameDefinition(boolean isSame, String subject) {

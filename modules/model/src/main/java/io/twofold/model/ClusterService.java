@@ -73,6 +73,8 @@ public interface ClusterService {
 
   ArchiveService getArchive();
 
+  ColdService getColdTier();
+
   /** Deletes the results that a resend of {@code id} would repeat. The id keeps its outcome. */
   CompletableFuture<Void> forgetResults(String id);
 

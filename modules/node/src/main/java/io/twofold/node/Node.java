@@ -3,7 +3,6 @@ package io.twofold.node;
 import io.twofold.api.wire.FeedWire;
 import io.twofold.archive.ArchiveSettings;
 import io.twofold.archive.ClusterArchive;
-import io.twofold.archive.store.ObjectStore;
 import io.twofold.archive.upload.NodeUploader;
 import io.twofold.coordinator.CoordinatorSettings;
 import io.twofold.coordinator.feed.FeedShards;
@@ -27,9 +26,11 @@ import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.model.Status;
+import io.twofold.node.cold.ClusterColdTier;
 import io.twofold.node.expiry.ExpiryService;
 import io.twofold.node.imports.ImportService;
 import io.twofold.node.split.ShardSplitter;
+import io.twofold.objectstore.ObjectStore;
 import io.twofold.raft.RaftSettings;
 import io.twofold.raft.log.LogSettings;
 import io.twofold.raft.log.Redundancy;
@@ -139,6 +140,7 @@ public final class Node implements AutoCloseable {
   private final ImportService importService;
   private final ViewResources viewResources;
   private final ClusterArchive archive;
+  private final ClusterColdTier coldTier;
   private final ClusterService clusterService;
   private final DocumentServices documentServices;
   private final ShardSplitter splitter;
@@ -284,6 +286,15 @@ public final class Node implements AutoCloseable {
     archive =
         new ClusterArchive(
             runtime, topology, config.settings(), viewClient, cutScheduler, archiveStores, engine);
+    coldTier =
+        new ClusterColdTier(
+            runtime,
+            topology,
+            context,
+            viewClient,
+            archiveStores,
+            archive.getConnection(),
+            catalogPublisher::publishCatalog);
     clusterService =
         new NodeClusterService(
             new ClusterInspector(runtime.loops().getLast(), context, topology),
@@ -293,9 +304,11 @@ public final class Node implements AutoCloseable {
             backupDriver,
             importService,
             archive,
+            coldTier,
             rowBinder,
             documentBinder);
-    documentServices = new DocumentServices(context, runtime.createWorker("document-parser", 2));
+    documentServices =
+        new DocumentServices(context, runtime.createWorker("document-parser", 2), coldTier);
     replicaHost = ReplicaHost.open(runtime, engine, config.settings(), this::getRedundancy);
     splitter = new ShardSplitter(topology, context, fencesByRole, replicaHost::measureSharedBytes);
     NodeUploader uploader =
@@ -433,6 +446,7 @@ public final class Node implements AutoCloseable {
     replicaHost.close();
     externalStores.close();
     archive.close();
+    coldTier.close();
   }
 
   private ShardExpiry openExpiry(ReplicatedStore store) {
@@ -478,7 +492,7 @@ public final class Node implements AutoCloseable {
       case DOCUMENT ->
           services.add(
               externalDocuments == null
-                  ? documentServices.forDocumentShard(views)
+                  ? documentServices.forDocumentShard(loop, views)
                   : documentServices.forExternalShard(
                       loop,
                       externalDocuments,
@@ -494,6 +508,7 @@ public final class Node implements AutoCloseable {
         services.add(new Detacher(schemaChanger).createService());
         services.add(ComparedTypeRecorder.createService(schemaChanger));
         services.add(archive.getLeaderService());
+        services.add(coldTier::startDrivers);
       }
       case COORDINATOR -> {
         services.add(

@@ -8,6 +8,7 @@ import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.ColdService;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ImportStep;
 import io.twofold.model.Inspection;
@@ -39,6 +40,7 @@ final class NodeClusterService implements ClusterService {
   private final BackupDriver backupDriver;
   private final ImportService importService;
   private final ArchiveService archive;
+  private final ColdService coldTier;
   private final RowBinder rowBinder;
   private final DocumentBinder documentBinder;
 
@@ -50,6 +52,7 @@ final class NodeClusterService implements ClusterService {
       BackupDriver backupDriver,
       ImportService importService,
       ArchiveService archive,
+      ColdService coldTier,
       RowBinder rowBinder,
       DocumentBinder documentBinder) {
     this.inspector = inspector;
@@ -59,6 +62,7 @@ final class NodeClusterService implements ClusterService {
     this.backupDriver = backupDriver;
     this.importService = importService;
     this.archive = archive;
+    this.coldTier = coldTier;
     this.rowBinder = rowBinder;
     this.documentBinder = documentBinder;
   }
@@ -170,6 +174,11 @@ final class NodeClusterService implements ClusterService {
   @Override
   public ArchiveService getArchive() {
     return archive;
+  }
+
+  @Override
+  public ColdService getColdTier() {
+    return coldTier;
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
+import io.twofold.model.Tiering;
 import io.twofold.model.Value;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.rowstore.external.DatabaseException;
@@ -80,7 +81,8 @@ class PostgresDatabaseTest extends TestServer {
             List.of(new Catalog.Detachment(id, true, 1, true, null, List.of())),
             null,
             List.of(),
-            List.of());
+            List.of(),
+            Tiering.NONE);
     RowDatabase.Caller caller = new RowDatabase.Caller("founding", 0, evicted);
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
       applyCatalog(database, "founding", altered);

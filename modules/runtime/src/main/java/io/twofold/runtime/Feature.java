@@ -120,6 +120,9 @@ public enum Feature {
 
   // The cold tier and the export.
 
+  /** The bodies of old documents move to an object store. */
+  COLD_TIER(8),
+
   // Restarts and membership.
 
   // Imports and external databases.

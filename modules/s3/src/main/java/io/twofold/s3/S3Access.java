@@ -57,7 +57,7 @@ public record S3Access(
         values.containsKey(S3_ENDPOINT) ? values.get(S3_ENDPOINT) : values.get(ENDPOINT);
     if (accessKeyId == null || secretAccessKey == null || endpoint == null) {
       throw new IOException(
-          "an S3 archive needs %s, %s and %s in %s"
+          "an S3 location needs %s, %s and %s in %s"
               .formatted(ENDPOINT, ACCESS_KEY_ID, SECRET_ACCESS_KEY, sourceName));
     }
     if (!endpoint.matches("https?://([A-Za-z0-9.-]+|\\[[0-9A-Fa-f:]+])(:\\d{1,5})?(/[\\w./-]*)?")) {

@@ -1,9 +1,10 @@
 package io.twofold.s3;
 
 import com.google.common.io.ByteStreams;
-import io.twofold.archive.store.ArchiveUrl;
-import io.twofold.archive.store.ObjectStore;
+import io.twofold.objectstore.ObjectStore;
+import io.twofold.objectstore.StoreUrl;
 import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -12,9 +13,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamException;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -48,11 +51,11 @@ public final class S3ObjectStore implements ObjectStore {
 
   private record Connection(S3Access access, S3Client client) {}
 
-  private final ArchiveUrl.S3 url;
+  private final StoreUrl.S3 url;
   private final S3Access.Source accessSource;
   private Connection connection;
 
-  public S3ObjectStore(ArchiveUrl.S3 url, S3Access.Source accessSource) throws IOException {
+  public S3ObjectStore(StoreUrl.S3 url, S3Access.Source accessSource) throws IOException {
     this.url = url;
     this.accessSource = accessSource;
     this.connection = createConnection(accessSource.readAccess());
@@ -99,9 +102,28 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public InputStream openObject(String name) throws IOException {
+    return openDownload(name, offset -> offset == 0 ? null : "bytes=" + offset + "-");
+  }
+
+  @Override
+  public byte[] readRange(String name, long offset, int length) throws IOException {
+    long endOffset = offset + length;
+    try (InputStream input =
+        openDownload(name, readCount -> "bytes=" + (offset + readCount) + "-" + (endOffset - 1))) {
+      byte[] bytes = new byte[length];
+      if (input.readNBytes(bytes, 0, length) < length) {
+        throw new EOFException("%s/%s ends before offset %d".formatted(url, name, endOffset));
+      }
+      return bytes;
+    }
+  }
+
+  /** {@code rangeHeaders} gets the number of bytes that the download has already returned. */
+  private InputStream openDownload(String name, LongFunction<@Nullable String> rangeHeaders)
+      throws IOException {
     return new ResumingDownload(
         url + "/" + name,
-        offset ->
+        readCount ->
             callService(
                 "read",
                 name,
@@ -111,7 +133,7 @@ public final class S3ObjectStore implements ObjectStore {
                             request
                                 .bucket(url.bucket())
                                 .key(url.prefix() + name)
-                                .range(offset == 0 ? null : "bytes=" + offset + "-"))));
+                                .range(rangeHeaders.apply(readCount)))));
   }
 
   @Override

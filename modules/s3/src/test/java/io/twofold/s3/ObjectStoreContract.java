@@ -3,9 +3,9 @@ package io.twofold.s3;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twofold.archive.store.ArchiveUrl;
-import io.twofold.archive.store.DirectoryObjectStore;
-import io.twofold.archive.store.ObjectStore;
+import io.twofold.objectstore.DirectoryObjectStore;
+import io.twofold.objectstore.ObjectStore;
+import io.twofold.objectstore.StoreUrl;
 import io.twofold.runtime.ByteWriter;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -60,6 +60,19 @@ public abstract class ObjectStoreContract {
 
   @ParameterizedTest
   @MethodSource("openStores")
+  void rangeIsExactOrFails(ObjectStore store) throws IOException {
+    store.putObjectIfAbsent("top/segment", new byte[] {0, 1, 2, 3, 4});
+
+    assertThat(store.readRange("top/segment", 0, 2)).containsExactly(0, 1);
+    assertThat(store.readRange("top/segment", 2, 3)).containsExactly(2, 3, 4);
+    assertThatThrownBy(() -> store.readRange("top/segment", 3, 3)).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> store.readRange("top/segment", 9, 1)).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> store.readRange("top/absent", 0, 1))
+        .isInstanceOf(NoSuchFileException.class);
+  }
+
+  @ParameterizedTest
+  @MethodSource("openStores")
   void secondCreationChangesNothing(ObjectStore store) throws IOException {
     assertThat(store.putObjectIfAbsent("top/point", new byte[] {1})).isTrue();
     assertThat(store.putObjectIfAbsent("top/point", new byte[] {2})).isFalse();
@@ -108,7 +121,7 @@ public abstract class ObjectStoreContract {
   }
 
   private static ObjectStore openBucket(String path, S3Access.Source access) throws IOException {
-    return new S3ObjectStore((ArchiveUrl.S3) ArchiveUrl.parse("s3://" + path), access);
+    return new S3ObjectStore((StoreUrl.S3) StoreUrl.parse("s3://" + path), access);
   }
 
   private static byte[] readObject(ObjectStore store, String name) throws IOException {

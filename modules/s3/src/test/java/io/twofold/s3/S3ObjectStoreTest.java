@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import io.twofold.archive.store.ArchiveUrl;
+import io.twofold.objectstore.StoreUrl;
 import io.twofold.runtime.ByteWriter;
 import java.io.IOException;
 import java.io.InputStream;
@@ -43,7 +43,7 @@ class S3ObjectStoreTest {
     URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     store =
         new S3ObjectStore(
-            (ArchiveUrl.S3) ArchiveUrl.parse("s3://bucket/fleet"),
+            (StoreUrl.S3) StoreUrl.parse("s3://bucket/fleet"),
             () -> new S3Access(endpoint, "us-east-1", "dummy", "dummy", null));
   }
 

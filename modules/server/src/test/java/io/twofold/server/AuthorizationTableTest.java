@@ -113,6 +113,10 @@ class AuthorizationTableTest {
       POST /v1/archive/start              | ADMIN | NONE | {"url":"/a"}
       POST /v1/archive/stop               | ADMIN | NONE |
       POST /v1/archive/verify             | ADMIN | NONE | {}
+      GET /v1/cold                        | READ  | ANY  |
+      POST /v1/cold/start                 | ADMIN | NONE | {"url":"/a"}
+      POST /v1/cold/unpin                 | ADMIN | NONE | {"name":"a"}
+      POST /v1/collections/*/tiering      | ADMIN | NONE | {"after":"7d"}
       GET /metrics                        | READ  | ANY  |
       GET /health                         |       | ANY  |
       GET /ready                          |       | ANY  |
@@ -154,6 +158,10 @@ class AuthorizationTableTest {
       StartArchive                        | ADMIN | NONE | url: "/a"
       StopArchive                         | ADMIN | NONE |
       GetArchiveStatus                    | READ  | ANY  |
+      StartColdTier                       | ADMIN | NONE | url: "/a"
+      SetTiering                          | ADMIN | NONE | collection: "t" after: "7d"
+      GetColdStatus                       | READ  | ANY  |
+      DeleteColdPin                       | ADMIN | NONE | name: "a"
       VerifyArchive                       | ADMIN | NONE |
       """;
 

@@ -14,6 +14,7 @@ import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.ColdService;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Handle;
 import io.twofold.model.ImportStep;
@@ -242,6 +243,11 @@ final class StubCluster implements ClusterService, AutoCloseable {
 
   @Override
   public CompletableFuture<ImportStep.Response> runImportStep(ImportStep step) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public ColdService getColdTier() {
     throw new UnsupportedOperationException();
   }
 

@@ -7,7 +7,6 @@ import io.twofold.archive.format.Archive;
 import io.twofold.archive.format.RestorePoint;
 import io.twofold.archive.restore.PointRestorer;
 import io.twofold.archive.restore.ShardRestorer;
-import io.twofold.archive.store.ArchiveUrl;
 import io.twofold.checker.restore.Redelivery;
 import io.twofold.checker.restore.TransferData;
 import io.twofold.checker.restore.TransferWorkload;
@@ -17,6 +16,7 @@ import io.twofold.model.ArchiveVerification;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.node.Node;
+import io.twofold.objectstore.StoreUrl;
 import io.twofold.raft.log.LogSettings;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.Settings;
@@ -152,7 +152,7 @@ final class ArchiveTrial {
 
   <T> T readArchive(ArchiveReader<T> reader) {
     try {
-      return reader.readFrom(Archive.open(store, ArchiveUrl.parse(URL)));
+      return reader.readFrom(Archive.open(store, StoreUrl.parse(URL)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -179,12 +179,15 @@ final class ArchiveTrial {
   }
 
   private ClusterConfig drawConfig(RestorePoint point) {
+    boolean hasColdTier =
+        readArchive(archive -> archive.readCatalog(point)).tiering().url() != null;
+    List<String> placements = hasColdTier ? List.of("store") : List.of("store", "coordinator");
     int replicaCount = choices.pick(1, 1, 3, 3, 5);
     Settings settings =
         Settings.DEFAULTS
             .with(LogSettings.RETENTION_SIZE.key(), "256KiB")
             .with(LogSettings.DISK_RESERVE.key(), "16KiB")
-            .with(DocumentSettings.PLACEMENT.key(), choices.pick(List.of("store", "coordinator")));
+            .with(DocumentSettings.PLACEMENT.key(), choices.pick(placements));
     return SimulatedCluster.createConfig(
         Collections.nCopies(
             replicaCount + choices.pick(0, 0, 1),
@@ -197,6 +200,7 @@ final class ArchiveTrial {
   private SimulatedCluster startRestoredCluster(RestorePoint point, ClusterConfig config) {
     SimulatedCluster restored =
         new SimulatedCluster(new SimulatedWorld(world.random().nextLong()), config, 1);
+    restored.getObjectStore().getObjects().putAll(store.getObjects());
     SlabPool pool = new SlabPool(Runnable::run);
     for (Host host : restored.hosts()) {
       host.machine().crash(CrashMode.POWER_LOSS);

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.micrometer.core.instrument.Counter;
-import io.twofold.archive.store.ObjectStore;
 import io.twofold.node.ExternalDatabases;
 import io.twofold.node.MachineLoad;
 import io.twofold.node.Node;
 import io.twofold.node.NodeLeases;
+import io.twofold.objectstore.ObjectStore;
 import io.twofold.raft.log.SharedLog;
 import io.twofold.replication.external.LeaseHolder;
 import io.twofold.runtime.DiskFile;

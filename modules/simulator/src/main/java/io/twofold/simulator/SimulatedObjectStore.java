@@ -1,8 +1,9 @@
 package io.twofold.simulator;
 
-import io.twofold.archive.store.ObjectStore;
+import io.twofold.objectstore.ObjectStore;
 import io.twofold.runtime.Invariants;
 import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
@@ -21,7 +22,7 @@ public final class SimulatedObjectStore implements ObjectStore {
     UNREACHABLE,
     /** Writes fail. */
     FULL,
-    /** Some calls fail, before or after they have taken effect. */
+    /** Some calls fail, before or after they have taken effect, and some ranges are wrong. */
     FLAKY
   }
 
@@ -31,6 +32,8 @@ public final class SimulatedObjectStore implements ObjectStore {
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
   private Condition condition = Condition.HEALTHY;
   private Predicate<String> failsWrite = _ -> false;
+  private Predicate<String> damagesWrite = _ -> false;
+  private long rangeReadCount;
 
   public SimulatedObjectStore(RandomGenerator random) {
     this.random = random;
@@ -45,6 +48,11 @@ public final class SimulatedObjectStore implements ObjectStore {
     failsWrite = filter;
   }
 
+  /** Makes the writes of the names that {@code filter} accepts succeed with a wrong last byte. */
+  public void damageWrites(Predicate<String> filter) {
+    damagesWrite = filter;
+  }
+
   /** Returns the objects by name, which a test may damage. */
   public NavigableMap<String, byte[]> getObjects() {
     return objects;
@@ -55,6 +63,9 @@ public final class SimulatedObjectStore implements ObjectStore {
       throws IOException {
     try (InputStream input = content.openStream()) {
       byte[] bytes = input.readNBytes(Math.toIntExact(byteCount));
+      if (damagesWrite.test(name)) {
+        bytes[bytes.length - 1] ^= 1;
+      }
       putObjectIfAbsent(name, bytes);
       Invariants.check(Arrays.equals(objects.get(name), bytes), "an object never changes (B3)");
     }
@@ -79,6 +90,26 @@ public final class SimulatedObjectStore implements ObjectStore {
       throw new NoSuchFileException(name);
     }
     return new ByteArrayInputStream(bytes);
+  }
+
+  @Override
+  public byte[] readRange(String name, long offset, int length) throws IOException {
+    rangeReadCount++;
+    try (InputStream input = openObject(name)) {
+      input.skipNBytes(offset);
+      byte[] bytes = input.readNBytes(length);
+      if (bytes.length < length) {
+        throw new EOFException(name + " ends before offset " + (offset + length));
+      }
+      if (condition == Condition.FLAKY && random.nextInt(100) < FLAKY_PERCENT) {
+        bytes[random.nextInt(length)] ^= 1;
+      }
+      return bytes;
+    }
+  }
+
+  public long getRangeReadCount() {
+    return rangeReadCount;
   }
 
   @Override

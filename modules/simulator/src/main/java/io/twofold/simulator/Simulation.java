@@ -143,6 +143,7 @@ public final class Simulation {
     Optional<DryRunTrial> dryRuns = DryRunTrial.startAtRandom(cluster, client);
     DetachmentWorkload detachments = startDetachments();
     Optional<ExpiryTrial> expiry = ExpiryTrial.startAtRandom(cluster, client, clocks, timeline);
+    Optional<ColdTrial> cold = ColdTrial.startAtRandom(cluster, timeline);
     FaultInjector faults = new FaultInjector(cluster, scenario, timeline);
     workload.start();
     if (world.random().nextInt(3) == 0) {
@@ -176,6 +177,7 @@ public final class Simulation {
     }
 
     schemaWriter.stop();
+    cold.ifPresent(ColdTrial::endFaults);
     expiry.ifPresent(ExpiryTrial::stopWorkloads);
     dryRuns.ifPresent(trial -> trial.checkRows(timeline));
     CompletableFuture<DetachmentWorkload.Report> detachmentReport = detachments.finish();
@@ -188,6 +190,7 @@ public final class Simulation {
     expiry.ifPresent(ExpiryTrial::checkDeletions);
     archive.ifPresent(ArchiveTrial::checkArchive);
     upgrades.awaitRequestedFinalization();
+    cold.ifPresent(ColdTrial::checkRecall);
     checkProgress();
     cluster.waitUntil(
         "no transaction, lock or intent is left", CLEANUP_TIMEOUT_MS, this::isClusterIdle);

@@ -16,6 +16,7 @@ import io.twofold.topology.identity.ClusterIdentity;
 import io.twofold.topology.metadata.ChangeLog;
 import io.twofold.topology.metadata.ChangeSubject;
 import io.twofold.topology.metadata.ClusterMetadata;
+import io.twofold.topology.metadata.ColdSettings;
 import io.twofold.topology.metadata.SharedSettings;
 import io.twofold.topology.metadata.TokenInvalidator;
 import io.twofold.topology.metadata.UnusedIdTimes;
@@ -305,6 +306,8 @@ public final class Administration {
     return switch (key) {
       case ReplicaCount.KEY -> ReplicaCount.applyChange(metadata, value);
       case LeaderZones.KEY -> LeaderZones.applyChange(metadata, value);
+      case ColdSettings.REWRITE_INTERVAL_KEY, ColdSettings.DELETION_DELAY_KEY ->
+          ColdSettings.applyChange(metadata, key, value);
       case UnusedIdTimes.KEY ->
           UnusedIdTimes.applyChange(metadata, value, topology.getLatestClusterTimeMs());
       default -> metadata.withState(sharedSettings.changeSetting(metadata.state(), key, value));

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A machine: a disk, a sync marker, a wall clock and at most one running process. */
@@ -29,6 +30,7 @@ public final class SimulatedNode {
   private @Nullable CrashMode lastCrashMode;
   private long wallClockOffsetMs;
   private long maxWorkerDelayUs = 1_000;
+  private Predicate<String> isWorkerBlocked = _ -> false;
 
   SimulatedNode(
       SimulatedWorld world,
@@ -160,6 +162,17 @@ public final class SimulatedNode {
   /** Bounds the duration of a worker task, 1 ms by default. Raise it to simulate slow fsyncs. */
   public void setMaxWorkerDelayMs(long delayMs) {
     maxWorkerDelayUs = delayMs * 1000;
+  }
+
+  /**
+   * Makes the tasks of the workers whose names {@code filter} accepts hang, until the next call.
+   */
+  public void blockWorkers(Predicate<String> filter) {
+    isWorkerBlocked = filter;
+  }
+
+  boolean isWorkerBlocked(String name) {
+    return isWorkerBlocked.test(name);
   }
 
   long maxWorkerDelayUs() {

@@ -108,7 +108,7 @@ final class SimulatedProcess implements NodeRuntime {
 
   @Override
   public Executor createWorker(String name, int threadCount) {
-    return new SimulatedWorker(this, threadCount);
+    return new SimulatedWorker(this, threadCount, () -> node.isWorkerBlocked(name));
   }
 
   /** Does nothing, because the simulated network routes by node id. */

@@ -3,17 +3,22 @@ package io.twofold.simulation;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /**
  * A thread pool. A task takes effect atomically after one delay, and its results reach the loops
  * after a second delay, so a result can be stale or lost to a crash.
  */
 final class SimulatedWorker implements Executor {
+  private static final long BLOCKED_POLL_INTERVAL_US = 10_000;
+
   private final SimulatedProcess process;
   private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
+  private final BooleanSupplier isBlocked;
   private int idleThreadCount;
 
-  SimulatedWorker(SimulatedProcess process, int threadCount) {
+  SimulatedWorker(SimulatedProcess process, int threadCount, BooleanSupplier isBlocked) {
+    this.isBlocked = isBlocked;
     this.process = process;
     this.idleThreadCount = threadCount;
   }
@@ -33,6 +38,10 @@ final class SimulatedWorker implements Executor {
   }
 
   private void runTask(Runnable task) {
+    if (isBlocked.getAsBoolean()) {
+      process.scheduleUs(BLOCKED_POLL_INTERVAL_US, () -> runTask(task));
+      return;
+    }
     List<Runnable> results = process.runWorkerTask(task);
     process.scheduleUs(
         process.drawWorkerDelayUs(),

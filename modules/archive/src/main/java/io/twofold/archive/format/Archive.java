@@ -1,9 +1,9 @@
 package io.twofold.archive.format;
 
-import io.twofold.archive.store.ArchiveUrl;
-import io.twofold.archive.store.ObjectStore;
 import io.twofold.model.Catalog;
 import io.twofold.model.ShardId;
+import io.twofold.objectstore.ObjectStore;
+import io.twofold.objectstore.StoreUrl;
 import io.twofold.raft.LogPosition;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
@@ -31,11 +31,11 @@ public final class Archive {
   private static final int POINT_LEAF_DIGIT_COUNT = 3;
 
   private final ObjectStore store;
-  private final ArchiveUrl url;
+  private final StoreUrl url;
   private final ArchiveHeader header;
   private final NumberedObjects points;
 
-  private Archive(ObjectStore store, ArchiveUrl url, ArchiveHeader header) {
+  private Archive(ObjectStore store, StoreUrl url, ArchiveHeader header) {
     this.store = store;
     this.url = url;
     this.header = header;
@@ -44,7 +44,7 @@ public final class Archive {
   }
 
   /** Reads the header in {@code store}, which is at {@code url} and which the caller closes. */
-  public static Archive open(ObjectStore store, ArchiveUrl url) throws IOException {
+  public static Archive open(ObjectStore store, StoreUrl url) throws IOException {
     ArchiveHeader header = ArchiveHeader.find(store);
     if (header == null) {
       throw new DamagedArchiveException(
@@ -53,7 +53,7 @@ public final class Archive {
     return new Archive(store, url, header);
   }
 
-  public ArchiveUrl getUrl() {
+  public StoreUrl getUrl() {
     return url;
   }
 

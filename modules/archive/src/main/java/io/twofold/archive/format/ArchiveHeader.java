@@ -1,6 +1,6 @@
 package io.twofold.archive.format;
 
-import io.twofold.archive.store.ObjectStore;
+import io.twofold.objectstore.ObjectStore;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;

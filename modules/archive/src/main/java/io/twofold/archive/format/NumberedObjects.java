@@ -2,7 +2,7 @@ package io.twofold.archive.format;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.twofold.archive.store.ObjectStore;
+import io.twofold.objectstore.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.twofold.archive.format;
 
-import io.twofold.archive.store.ObjectStore;
+import io.twofold.objectstore.ObjectStore;
 import io.twofold.raft.LogPosition;
 import io.twofold.runtime.ByteWriter;
 import java.io.IOException;

@@ -6,6 +6,7 @@ import io.twofold.archive.format.ArchiveHeader;
 import io.twofold.archive.format.RestorePoint;
 import io.twofold.backup.BackupException;
 import io.twofold.backup.NodeRestorer;
+import io.twofold.document.participant.DocumentSettings;
 import io.twofold.model.Catalog;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
@@ -56,6 +57,12 @@ public record PointRestorer(ShardRestorer shards, RestorePoint point, ClusterCon
       throws IOException {
     // A restored cluster must accept no cursor of the feed.
     Catalog catalog = shards.archive().readCatalog(point).withFeedId(Catalog.NO_FEED);
+    if (catalog.tiering().url() != null
+        && config.settings().get(DocumentSettings.PLACEMENT)
+            != DocumentSettings.ParticipantHost.STORE) {
+      throw new BackupException(
+          "the point has a cold tier, which needs document_participant_placement=store");
+    }
     ClusterMetadata metadata = ClusterMetadata.createInitial(config).withRestoredCatalog(catalog);
     List<BlockingTask<ShardId>> tasks = new ArrayList<>();
     if (metadata.getReplicas(ShardId.METADATA).contains(nodeId)) {

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.twofold.archive.ArchiveTarget;
 import io.twofold.archive.format.Base;
 import io.twofold.archive.format.ShardArchive;
-import io.twofold.archive.store.ObjectStore;
+import io.twofold.objectstore.ObjectStore;
 import io.twofold.raft.RaftFormats;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;

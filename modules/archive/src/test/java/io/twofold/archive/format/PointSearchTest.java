@@ -3,10 +3,10 @@ package io.twofold.archive.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twofold.archive.store.ArchiveUrl;
-import io.twofold.archive.store.DirectoryObjectStore;
 import io.twofold.model.Catalog;
 import io.twofold.model.ShardCounts;
+import io.twofold.objectstore.DirectoryObjectStore;
+import io.twofold.objectstore.StoreUrl;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +30,7 @@ class PointSearchTest {
   void createArchive() throws IOException {
     DirectoryObjectStore store = new DirectoryObjectStore(directory);
     ArchiveHeader.createIfAbsent(store, "history", 1);
-    archive = Archive.open(store, ArchiveUrl.parse(directory.toString()));
+    archive = Archive.open(store, StoreUrl.parse(directory.toString()));
   }
 
   @Test

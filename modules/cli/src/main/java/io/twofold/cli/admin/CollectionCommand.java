@@ -1,5 +1,7 @@
 package io.twofold.cli.admin;
 
+import io.twofold.cli.ClusterOption;
+import io.twofold.cli.OutputOption;
 import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.CommandException;
 import io.twofold.model.Catalog;
@@ -135,6 +137,22 @@ public final class CollectionCommand {
           String after,
       @Mixin AdminOptions options) {
     ExpiryCommand.setPolicy(options, StoreName.ofCollection(name), null, after);
+  }
+
+  @Command(
+      name = "set-tiering",
+      description = "Move each document to the cold tier a period after its last write.")
+  void setTiering(
+      @Parameters(paramLabel = "COLLECTION", description = COLLECTION_HELP) String name,
+      @Option(
+              names = "--after",
+              required = true,
+              paramLabel = "DURATION",
+              description = "A period such as 7d, or none to recall the documents.")
+          String after,
+      @Mixin ClusterOption cluster,
+      @Mixin OutputOption output) {
+    ColdCommand.callAndPrint(cluster, output, cold -> cold.setTiering(name, after, null));
   }
 
   @Command(name = "drop", description = "Delete a collection and all of its documents.")

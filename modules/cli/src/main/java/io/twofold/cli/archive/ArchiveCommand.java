@@ -3,8 +3,6 @@ package io.twofold.cli.archive;
 import io.twofold.archive.format.Archive;
 import io.twofold.archive.restore.ArchiveVerifier;
 import io.twofold.archive.restore.StateDigester;
-import io.twofold.archive.store.ArchiveUrl;
-import io.twofold.archive.store.ObjectStore;
 import io.twofold.cli.ClusterOption;
 import io.twofold.cli.OutputOption;
 import io.twofold.client.TwofoldClient;
@@ -13,6 +11,8 @@ import io.twofold.configuration.credentials.ArchiveStores;
 import io.twofold.localcluster.LocalCluster;
 import io.twofold.model.ArchiveStatus;
 import io.twofold.model.ArchiveVerification;
+import io.twofold.objectstore.ObjectStore;
+import io.twofold.objectstore.StoreUrl;
 import io.twofold.runtime.Settings;
 import io.twofold.server.json.ArchiveJson;
 import io.twofold.storage.Directories;
@@ -54,14 +54,14 @@ public final class ArchiveCommand {
       @Mixin ClusterOption cluster,
       @Mixin OutputOption output)
       throws IOException {
-    ArchiveUrl url = ArchiveStores.parseLocation(location);
+    StoreUrl url = ArchiveStores.parseLocation(location);
     try (TwofoldClient client = cluster.connect()) {
       Optional<LocalCluster> local = cluster.findLocalCluster();
       Supplier<ArchiveStatus> start =
           () -> client.await(client.getArchive().startArchive(url.toString(), retention, null));
       output.print(
           ArchiveJson.listFields(
-              url instanceof ArchiveUrl.S3 && local.isPresent() && !isRunningElsewhere(client, url)
+              url instanceof StoreUrl.S3 && local.isPresent() && !isRunningElsewhere(client, url)
                   ? ArchiveStores.startWithKeys(local.get().getConfigFile(), System.getenv(), start)
                   : start.get()));
     }
@@ -131,14 +131,14 @@ public final class ArchiveCommand {
   }
 
   /** The start would be refused, and must not replace the keys of the archive that runs. */
-  private static boolean isRunningElsewhere(TwofoldClient client, ArchiveUrl url) {
+  private static boolean isRunningElsewhere(TwofoldClient client, StoreUrl url) {
     ArchiveStatus status = client.await(client.getArchive().getArchiveStatus());
     return status.state() != ArchiveStatus.State.STOPPED
         && status.state() != ArchiveStatus.State.DIVERGED
         && !url.toString().equals(status.url());
   }
 
-  private static ArchiveVerification verifyWithoutCluster(ArchiveUrl url, boolean isDeep)
+  private static ArchiveVerification verifyWithoutCluster(StoreUrl url, boolean isDeep)
       throws IOException {
     Path directory = Files.createTempDirectory("twofold-verification-");
     try (ObjectStore store = new ArchiveStores(null).openStore(url);

@@ -2,10 +2,7 @@ package io.twofold.cli.transfer;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.archive.BlockingTask;
 import io.twofold.archive.format.Archive;
-import io.twofold.archive.store.ArchiveUrl;
-import io.twofold.archive.store.ObjectStore;
 import io.twofold.backup.Backup;
 import io.twofold.backup.NodeRestorer;
 import io.twofold.backup.OutputDirectory;
@@ -22,6 +19,8 @@ import io.twofold.configuration.credentials.DatabaseUrls;
 import io.twofold.localcluster.DatabaseSetup;
 import io.twofold.localcluster.LocalCluster;
 import io.twofold.model.TwofoldException;
+import io.twofold.objectstore.ObjectStore;
+import io.twofold.objectstore.StoreUrl;
 import io.twofold.runtime.process.Ports;
 import io.twofold.snapshot.cut.Salvage;
 import io.twofold.storage.Directories;
@@ -128,7 +127,7 @@ public final class RestoreCommand implements Callable<Integer> {
         && archiveLocation != null
         && (pointNumber == null || (time == null && pointNumber > 0))) {
       withdrawBootstrapRequest();
-      ArchiveUrl url = ArchiveStores.parseLocation(archiveLocation);
+      StoreUrl url = ArchiveStores.parseLocation(archiveLocation);
       Instant maxTime = time == null ? null : parseTime(time);
       if (node != null) {
         RestoreMarker.markDirectory(locateDataDirectory(node));
@@ -170,7 +169,7 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private void restoreArchive(ArchiveUrl url, @Nullable Instant maxTime) {
+  private void restoreArchive(StoreUrl url, @Nullable Instant maxTime) {
     try (ObjectStore store =
         new ArchiveStores(node == null ? null : node.getFile()).openStore(url)) {
       Archive archive = Archive.open(store, url);
@@ -189,7 +188,7 @@ public final class RestoreCommand implements Callable<Integer> {
       ExportDirectory.reportPausedExpiry(restore.readCatalog().mapExpiryPolicies().keySet());
       output.print(restore.describeRestore());
     } catch (IOException e) {
-      throw new CommandException(BlockingTask.describeException(e), e);
+      throw new CommandException(ObjectStore.describeException(e), e);
     }
   }
 

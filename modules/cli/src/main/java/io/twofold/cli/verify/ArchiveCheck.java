@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.twofold.archive.format.Archive;
 import io.twofold.archive.format.RestorePoint;
-import io.twofold.archive.store.ArchiveUrl;
-import io.twofold.archive.store.DirectoryObjectStore;
 import io.twofold.checker.restore.Redelivery;
 import io.twofold.checker.restore.TransferWorkload;
 import io.twofold.checker.workload.Scheduler;
@@ -16,6 +14,8 @@ import io.twofold.localcluster.LocalCluster;
 import io.twofold.model.ArchiveStatus;
 import io.twofold.model.ArchiveVerification;
 import io.twofold.model.Role;
+import io.twofold.objectstore.DirectoryObjectStore;
+import io.twofold.objectstore.StoreUrl;
 import io.twofold.runtime.process.Waiting;
 import io.twofold.runtime.system.SystemRuntime;
 import io.twofold.storage.Directories;
@@ -54,7 +54,7 @@ public final class ArchiveCheck implements AutoCloseable {
 
   private final LocalCluster cluster;
   private final Path directory;
-  private final ArchiveUrl.Directory url;
+  private final StoreUrl.Directory url;
   private final SplittableRandom random;
   private final PrintStream progress;
   private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
@@ -69,7 +69,7 @@ public final class ArchiveCheck implements AutoCloseable {
     this.cluster = cluster;
     this.directory = directory;
     this.progress = progress;
-    url = new ArchiveUrl.Directory(directory.toAbsolutePath().resolve("archive"));
+    url = new StoreUrl.Directory(directory.toAbsolutePath().resolve("archive"));
     random = new SplittableRandom(seed);
     client = cluster.connect();
     TransferWorkload.SCHEMA.forEach(change -> client.await(client.changeSchema(change)));

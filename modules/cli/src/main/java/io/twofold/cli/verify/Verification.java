@@ -17,10 +17,15 @@ import io.twofold.checker.workload.WorkloadOptions;
 import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.CommandException;
 import io.twofold.coordinator.outcome.OutcomeImport;
+import io.twofold.document.participant.DocumentSettings;
 import io.twofold.localcluster.LocalCluster;
+import io.twofold.model.ClusterChange;
+import io.twofold.runtime.Feature;
 import io.twofold.runtime.Settings;
 import io.twofold.topology.TopologySettings;
+import io.twofold.topology.metadata.ColdSettings;
 import java.io.PrintStream;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -128,6 +133,7 @@ public record Verification(
     // The replica of the feed must see these creations.
     DetachmentWorkload.SCHEMA.forEach(change -> client.await(client.changeSchema(change)));
     ExpiryWorkload.SCHEMA.forEach(change -> client.await(client.changeSchema(change)));
+    startTiering(client);
     workload.start();
     workload.startIndexChanges(
         change -> {
@@ -194,6 +200,24 @@ public record Verification(
         expiryEnds.stream().mapToInt(end -> end.join().deletionCount()).sum(),
         workload.getReplyCounts(),
         violations);
+  }
+
+  /** With short periods, the loads meet moves, recalls, rewrites and deletions of segments. */
+  private void startTiering(TwofoldClient client) {
+    Settings settings = cluster.getConfig().settings();
+    if (settings.get(TopologySettings.DOCUMENT_STORE_SERVERS) > 0
+        || settings.get(DocumentSettings.PLACEMENT) != DocumentSettings.ParticipantHost.STORE
+        || !Feature.COLD_TIER.isEnabledAt(client.await(client.getStatus()).clusterVersion())) {
+      return;
+    }
+    for (String key : List.of(ColdSettings.REWRITE_INTERVAL_KEY, ColdSettings.DELETION_DELAY_KEY)) {
+      client.await(client.changeCluster(new ClusterChange.SetSetting(key, "14s")));
+    }
+    Path location = cluster.getConfigFile().toAbsolutePath().resolveSibling("cold");
+    client.await(client.getColdTier().startColdTier(location.toString()));
+    for (String collection : client.await(client.getCatalog()).collections().keySet()) {
+      client.await(client.getColdTier().setTiering(collection, "0s", null));
+    }
   }
 
   private static CompletableFuture<ExpiryWorkload.Report> finishExpiry(ExpiryWorkload workload) {

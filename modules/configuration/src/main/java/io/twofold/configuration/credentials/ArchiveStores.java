@@ -1,9 +1,9 @@
 package io.twofold.configuration.credentials;
 
-import io.twofold.archive.store.ArchiveUrl;
-import io.twofold.archive.store.DirectoryObjectStore;
-import io.twofold.archive.store.ObjectStore;
 import io.twofold.configuration.CommandException;
+import io.twofold.objectstore.DirectoryObjectStore;
+import io.twofold.objectstore.ObjectStore;
+import io.twofold.objectstore.StoreUrl;
 import io.twofold.s3.S3Access;
 import io.twofold.s3.S3ObjectStore;
 import java.io.IOException;
@@ -34,18 +34,18 @@ public record ArchiveStores(@Nullable Path configFile) implements ObjectStore.Fa
       Pattern.compile("(?:export\\s+)?(\\w+)\\s*=\\s*([\"']?)(.*)\\2");
 
   /** Parses a command's argument, in which a path may be relative. */
-  public static ArchiveUrl parseLocation(String text) {
-    return ArchiveUrl.parse(
-        text.isEmpty() || ArchiveUrl.hasScheme(text)
+  public static StoreUrl parseLocation(String text) {
+    return StoreUrl.parse(
+        text.isEmpty() || StoreUrl.hasScheme(text)
             ? text
             : Path.of(text).toAbsolutePath().toString());
   }
 
   @Override
-  public ObjectStore openStore(ArchiveUrl url) throws IOException {
+  public ObjectStore openStore(StoreUrl url) throws IOException {
     return switch (url) {
-      case ArchiveUrl.Directory(Path path) -> new DirectoryObjectStore(path);
-      case ArchiveUrl.S3 s3 -> new S3ObjectStore(s3, this::readAccess);
+      case StoreUrl.Directory(Path path) -> new DirectoryObjectStore(path);
+      case StoreUrl.S3 s3 -> new S3ObjectStore(s3, this::readAccess);
     };
   }
 

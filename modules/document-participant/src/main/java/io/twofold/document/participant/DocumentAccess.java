@@ -116,7 +116,9 @@ final class DocumentAccess {
               if (!hold.branch.isActive()) {
                 return;
               }
-              if (document.isBodyLost()) {
+              if (projection != null && document.cold() != null) {
+                ColdAccess.readValue(hold, document, projection, callback);
+              } else if (document.isBodyLost()) {
                 refuse(hold.branch, ErrorCode.UNAVAILABLE, hold.key, Document.LOST_BODY_MESSAGE);
               } else {
                 hold.branch.addExaminedBytes(projection == null ? 0 : document.outline().size());
@@ -125,11 +127,11 @@ final class DocumentAccess {
             });
   }
 
-  /** Gets the whole version on which an open hold rests, or refuses the request. */
-  void reread(DocumentHold hold, Consumer<Document> callback) {
+  /** Gets a value of the version on which an open hold rests, or refuses the request. */
+  void reread(DocumentHold hold, String projection, Consumer<Document> callback) {
     read(
         hold,
-        "",
+        projection,
         document -> {
           if (document.version() == hold.version) {
             callback.accept(document);
@@ -141,6 +143,10 @@ final class DocumentAccess {
 
   /** Gives a draft its body and runs {@code retry}, or refuses the request. */
   void loadBody(DocumentHold hold, Runnable retry) {
+    if (hold.cold != null) {
+      ColdAccess.recallBody(hold, hold.cold, () -> loadBody(hold, retry));
+      return;
+    }
     DocumentBranch branch = hold.branch;
     if (branch.loadedBytes > participant.loop().getLimit(MAX_LOADED_BYTES)) {
       branch.unloadBodies();
@@ -149,7 +155,7 @@ final class DocumentAccess {
     if (cachedBody != null) {
       installBody(hold, cachedBody, retry);
     } else {
-      reread(hold, document -> installBody(hold, new JsonTree(document.value()), retry));
+      reread(hold, "", document -> installBody(hold, new JsonTree(document.value()), retry));
     }
   }
 

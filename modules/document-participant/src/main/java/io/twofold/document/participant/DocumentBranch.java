@@ -75,6 +75,12 @@ final class DocumentBranch extends Branch implements Runnable {
   /** Null until a command has examined a body. */
   @Nullable ExecutionBudget budget;
 
+  /** For how long the attempt has waited for cold bodies. */
+  int coldWaitMs;
+
+  /** The scan that is reading its documents, if any. */
+  @Nullable ScanExecution runningScan;
+
   /** The documents for which the prepare or the commit still waits. */
   int pendingWriteCount;
 

@@ -2,6 +2,7 @@ package io.twofold.document.participant;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.document.cold.ColdBody;
 import io.twofold.document.json.Draft;
 import io.twofold.document.json.EditCursor;
 import io.twofold.document.json.Patch;
@@ -38,6 +39,9 @@ final class DocumentHold extends Hold
 
   /** Whether that version has a body. */
   boolean wasPresent;
+
+  /** Where that version's body is, if it is cold. The draft then never loads it (R272). */
+  @Nullable ColdBody cold;
 
   /** The number of documents that the attempt had opened before. */
   int openIndex;
@@ -89,6 +93,7 @@ final class DocumentHold extends Hold
   void open(Document document) {
     version = document.version();
     wasPresent = document.outline().exists();
+    cold = document.cold();
     openIndex = branch.documentCount++;
     draft = new Draft(document.outline());
   }

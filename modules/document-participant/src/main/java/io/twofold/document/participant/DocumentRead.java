@@ -47,8 +47,8 @@ final class DocumentRead implements Runnable {
     Draft draft = hold.getDraft();
     if (path == null) {
       callback.accept(hold, null);
-    } else if (path.isEmpty() && !draft.hasEdits()) {
-      access.reread(hold, document -> callback.accept(hold, document.value()));
+    } else if ((path.isEmpty() || hold.cold != null) && !draft.hasEdits()) {
+      access.reread(hold, path, document -> callback.accept(hold, document.value()));
     } else if (draft.hasBody()) {
       String readPath = path;
       branch.addPathCost(draft);

@@ -7,11 +7,13 @@ import io.twofold.document.external.FlushLimiter;
 import io.twofold.document.participant.DocumentSettings.ParticipantHost;
 import io.twofold.document.store.BodyWindows;
 import io.twofold.document.store.BodyWorker;
+import io.twofold.document.store.ColdViewReader;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.document.store.DocumentStoreServer;
 import io.twofold.document.store.DocumentView;
 import io.twofold.document.store.RemoteDocumentStore;
 import io.twofold.document.store.ReplicatedDocumentStore;
+import io.twofold.document.store.TieredStore;
 import io.twofold.document.store.WritePacer;
 import io.twofold.document.store.WriteTimeStore;
 import io.twofold.model.Role;
@@ -38,12 +40,14 @@ public final class DocumentServices {
   private final ParticipantHost placement;
   private final WritePacer pacer;
   private final BodyWindows windows;
+  private final ColdTier coldTier;
 
   /** By the name of their database. */
   private final Map<String, FlushLimiter> flushLimiters = new ConcurrentHashMap<>();
 
   /** Creates the services of a node, which parse large bodies on {@code executor}. */
-  public DocumentServices(ClusterContext context, Executor executor) {
+  public DocumentServices(ClusterContext context, Executor executor, ColdTier coldTier) {
+    this.coldTier = coldTier;
     this.executor = executor;
     this.context = context;
     this.windows = new BodyWindows(context.budgets());
@@ -65,7 +69,7 @@ public final class DocumentServices {
    *
    * @param views is started on the shard, with a {@link DocumentView} in place of each view
    */
-  public LeaderService forDocumentShard(LeaderService views) {
+  public LeaderService forDocumentShard(EventLoop replicaLoop, LeaderService views) {
     return host -> {
       ShardExpiry expiry = context.expiryFactory().apply(host);
       expiry.loadState(
@@ -78,13 +82,15 @@ public final class DocumentServices {
                   context.catalog(),
                   store -> {
                     ((WriteTimeStore) store).setWriteClock(expiry::getWriteTimeMs);
+                    ((TieredStore) store).getColdHeads().setSource(coldTier.getSource());
                     serveStore(host, store, placement, expiry);
                   }));
       views.start(
           new ForwardingStore(host) {
             @Override
             public ShardView openView() {
-              return new DocumentView(host.openView());
+              return new DocumentView(
+                  host.openView(), new ColdViewReader(coldTier.getSource(), executor, replicaLoop));
             }
           });
     };
@@ -164,6 +170,9 @@ public final class DocumentServices {
             yield _ -> false;
           }
         };
+    if (participantHost == ParticipantHost.STORE && store instanceof TieredStore tiered) {
+      coldTier.startMover(host, tiered.getColdHeads(), isLocked);
+    }
     expiry.startSweeps(new DocumentExpirySource(host.shard(), (WriteTimeStore) store, isLocked));
   }
 

@@ -1,5 +1,6 @@
 package io.twofold.document.participant;
 
+import io.twofold.document.cold.ColdBody;
 import io.twofold.document.json.EditCursor;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.Patch;
@@ -85,12 +86,16 @@ final class EntryWriter {
     if (branch.budget != null && branch.budget.deferIfExhausted(participant.loop(), branch)) {
       return false;
     }
-    if (hold.wasPresent) {
-      participant.access().reread(hold, old -> computeUpdate(hold, indexes, old.value()));
+    if (hold.wasPresent && !hasColdEntries(hold, indexes)) {
+      participant.access().reread(hold, "", old -> computeUpdate(hold, indexes, old.value()));
     } else {
       computeUpdate(hold, indexes, null);
     }
     return false;
+  }
+
+  private static boolean hasColdEntries(DocumentHold hold, CollectionIndexes indexes) {
+    return hold.cold != null && hold.cold.indexVersion() == indexes.getVersion();
   }
 
   private boolean lockNewEntries(DocumentBranch branch, IndexUpdate update) {
@@ -109,10 +114,14 @@ final class EntryWriter {
     ValueMapping mapping = ValueMapping.of(participant.store());
     long byteCount = (long) patch.size() + (oldText == null ? 0 : oldText.length);
     branch.addExaminedBytes(byteCount + 8L * Branch.BYTES_PER_LOCK);
+    ColdBody cold = oldText == null ? hold.cold : null;
     Supplier<Runnable> task =
         () -> {
           try {
-            IndexUpdate update = indexes.computeUpdate(hold.key, oldText, patch, mapping);
+            IndexUpdate update =
+                cold != null
+                    ? indexes.computeColdUpdate(hold.key, cold, patch)
+                    : indexes.computeUpdate(hold.key, oldText, patch, mapping);
             return () -> onUpdateComputed(hold, update);
           } catch (EditException _) {
             // Another program has changed an external document, but not its version (R27).

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +82,11 @@ final class LookupExecution extends ScanExecution {
   @Override
   Set<ByteKey> getExaminedEntries() {
     return examinedEntries;
+  }
+
+  @Override
+  Stream<ByteKey> streamUnreadDocuments() {
+    return super.streamUnreadDocuments().map(entryKey -> EntryKeys.toDocumentKey(entryKey.bytes()));
   }
 
   @Override

@@ -22,6 +22,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,6 +146,7 @@ sealed class ScanExecution permits LookupExecution {
     unreadKeys.addAll(listOwnKeys(endKey));
     if (branch.reserveLocks(unreadKeys.size())
         && branch.reserveData(unreadKeys.stream().mapToLong(key -> key.bytes().length).sum())) {
+      branch.runningScan = this;
       resume();
     }
   }
@@ -159,6 +161,7 @@ sealed class ScanExecution permits LookupExecution {
     while (isResumed && branch.isActive()) {
       isResumed = false;
       if (unreadKeys.isEmpty()) {
+        branch.runningScan = null;
         branch.releaseData(reservedBytes);
         branch.addScannedRange(
             new DocumentBranch.ScannedRange(
@@ -175,6 +178,10 @@ sealed class ScanExecution permits LookupExecution {
   /** Returns what {@link DocumentBranch.ScannedRange#examinedEntries} is after this scan. */
   @Nullable Set<ByteKey> getExaminedEntries() {
     return null;
+  }
+
+  Stream<ByteKey> streamUnreadDocuments() {
+    return unreadKeys.stream();
   }
 
   /** Reads the document of a listed key, and passes the result to {@link #onExamined}. */
@@ -206,6 +213,9 @@ sealed class ScanExecution permits LookupExecution {
   /** Continues after a document. {@code selected} is its result, or null if it has none. */
   final void onExamined(ByteKey key, Draft draft, byte @Nullable [] selected) {
     budget.addExaminedBytes(8L * Branch.BYTES_PER_LOCK + draft.getSize());
+    if (ColdAccess.hasWaitedLong(branch) && !unreadKeys.isEmpty()) {
+      endPageAt(unreadKeys.first());
+    }
     if (selected != null) {
       addDocument(key, selected);
       return;

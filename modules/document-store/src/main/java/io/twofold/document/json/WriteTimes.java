@@ -16,6 +16,9 @@ public final class WriteTimes {
   /** In a restored {@link Edit.Replace}, keeps a document without a time from getting one. */
   public static final long UNSTAMPED = PENDING - 1000;
 
+  /** In an {@link Edit.Replace} that recalls a cold body, keeps the document's time. */
+  public static final long UNCHANGED = UNSTAMPED - 1000;
+
   private WriteTimes() {}
 
   public static ByteWriter encode(long timeMs, ByteWriter writer) {

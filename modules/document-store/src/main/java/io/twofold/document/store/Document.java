@@ -1,5 +1,6 @@
 package io.twofold.document.store;
 
+import io.twofold.document.cold.ColdBody;
 import io.twofold.document.json.Outline;
 import io.twofold.document.json.PathCache;
 import io.twofold.runtime.ByteReader;
@@ -14,16 +15,23 @@ import org.jspecify.annotations.Nullable;
  * @param value the compact text at the requested projection; null if there is no such value, or if
  *     no projection was requested
  * @param isBodyLost whether the projection has no value because the replica cannot restore the body
+ * @param cold where the body is, if it is in the cold tier. A projection then has no value and
+ *     counts as lost, until {@link #withValue} gives it one. It is never encoded.
  */
 public record Document(
-    long version, byte[] attachment, Outline outline, byte @Nullable [] value, boolean isBodyLost)
+    long version,
+    byte[] attachment,
+    Outline outline,
+    byte @Nullable [] value,
+    boolean isBodyLost,
+    @Nullable ColdBody cold)
     implements Message {
   /** Follows a document's name in the error of a request that needs a lost body. */
   public static final String LOST_BODY_MESSAGE =
       "has lost its body on the replica that was read; see docs/operations/upgrading-from-0.4.md";
 
   public Document(long version, byte[] attachment, Outline outline, byte @Nullable [] value) {
-    this(version, attachment, outline, value, false);
+    this(version, attachment, outline, value, false, null);
   }
 
   public static Document decode(ByteReader reader, PathCache paths) {
@@ -51,12 +59,12 @@ public record Document(
     writer.writeOptional(value, (text, output) -> output.writeBytes(text));
   }
 
-  Document withValue(byte @Nullable [] newValue) {
-    return new Document(version, attachment, outline, newValue);
+  public Document withValue(byte @Nullable [] newValue) {
+    return new Document(version, attachment, outline, newValue, false, cold);
   }
 
   Document withLostBody() {
-    return new Document(version, attachment, outline, null, true);
+    return new Document(version, attachment, outline, null, true, cold);
   }
 
   public boolean hasAttachment() {

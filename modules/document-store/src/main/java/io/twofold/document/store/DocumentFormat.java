@@ -7,6 +7,7 @@ import io.twofold.document.json.JsonTree;
 import io.twofold.document.json.Outline;
 import io.twofold.document.json.PathCache;
 import io.twofold.document.json.WriteTimes;
+import io.twofold.model.TwofoldException;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A {@link Head} exists exactly for the documents that have a body.
  *   <li>The body record is a sequence of edits that, applied to an absent body, give the body. A
- *       large one alternates between two keyspaces; see {@link BodyRecords}.
+ *       large one alternates between two keyspaces; see {@link BodyRecords}. A cold document has
+ *       none.
  *   <li>An {@link Attachment} is a record of {@link Attachments}. Its version overrides the head's,
  *       so attaching writes no head.
  * </ul>
@@ -64,6 +66,9 @@ public final class DocumentFormat {
   /** With an external database, holds the changes that were flushed within the replay window. */
   public static final byte RETAINED_KEYSPACE = 19;
 
+  /** Holds the shard's generation of the cold tier, and the state of its passes. */
+  public static final byte COLD_KEYSPACE = 24;
+
   /** Version 3 adds write times to heads and edits. */
   private static final int FORMAT_VERSION = 3;
 
@@ -75,6 +80,9 @@ public final class DocumentFormat {
 
   /** Starts the header of {@link #prependViewHeader}, which is never stored. */
   private static final byte SIZE_MARK = (byte) 0x82;
+
+  /** Starts the record of {@link #encodeUnreadableViewRecord}, which is never stored. */
+  private static final byte UNREADABLE_MARK = (byte) 0x83;
 
   private static final int SIZE_HEADER_BYTES = 1 + 2 * Integer.BYTES;
 
@@ -156,6 +164,11 @@ public final class DocumentFormat {
         : new Edit.Replace(text, head.writeTimeMs, true).toBytes();
   }
 
+  /** Returns the body record of a view for a cold document whose read has failed. */
+  static byte[] encodeUnreadableViewRecord(String cause) {
+    return new ByteWriter().writeByte(UNREADABLE_MARK).writeString(cause).toByteArray();
+  }
+
   /** Returns {@link Edit#hasLongId} for a body record of a view. */
   public static boolean hasLongId(byte[] viewRecord) {
     return viewRecord[0] == Edit.Type.LONG_ID_IMPORT.ordinal();
@@ -171,8 +184,14 @@ public final class DocumentFormat {
     return edit.getWriteTimeMs();
   }
 
-  /** Replays a body record of a view, or returns null if it does not match its head. */
+  /**
+   * Replays a body record of a view, or returns null if it does not match its head. Throws an
+   * UNAVAILABLE {@link TwofoldException} for a cold body that could not be read (R273).
+   */
   public static @Nullable JsonTree decodeViewBody(byte @Nullable [] record) {
+    if (record != null && record.length > 0 && record[0] == UNREADABLE_MARK) {
+      throw TwofoldException.unavailable(new ByteReader(record, 1, record.length - 1).readString());
+    }
     return record != null && record.length > 0 && record[0] == SIZE_MARK
         ? decodeIntactBody(record, new ByteReader(record, 1, Integer.BYTES).readInt())
         : decodeBody(record);

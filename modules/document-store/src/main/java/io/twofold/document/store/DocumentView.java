@@ -15,9 +15,12 @@ import io.twofold.runtime.ByteReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +33,20 @@ import org.jspecify.annotations.Nullable;
 public final class DocumentView implements ShardView {
   private static final byte[] NO_RECORD = {};
 
+  /** The heads that a page may have beyond those of its body records. */
+  private static final int COLD_HEAD_COUNT = 256;
+
   private final ShardView stored;
+  private final ColdViewReader coldReader;
   private @Nullable NavigableMap<ByteKey, byte[]> attachments;
 
   public DocumentView(ShardView stored) {
+    this(stored, ColdViewReader.NONE);
+  }
+
+  public DocumentView(ShardView stored, ColdViewReader coldReader) {
     this.stored = stored;
+    this.coldReader = coldReader;
   }
 
   @Override
@@ -111,25 +123,61 @@ public final class DocumentView implements ShardView {
     bodies.entries().forEach(body -> records.put(toDocumentKey(body.key()), body.value()));
     byte[] toKey =
         bodies.hasMore() ? Query.ofKey(bodies.entries().getLast().key()).toKey() : query.toKey();
-    int maxCount = Math.min(query.maxCount(), records.size() + 1);
+    int maxCount = Math.min(query.maxCount(), records.size() + COLD_HEAD_COUNT);
     stored.scan(
         new Query(
             toHeadBound(query.fromKey()), toHeadBound(toKey), false, maxCount, Integer.MAX_VALUE),
-        heads -> {
-          List<Entry> entries = new ArrayList<>();
-          PathCache paths = new PathCache();
-          Head head = new Head();
-          for (Entry entry : heads.entries()) {
-            ByteKey key = toDocumentKey(entry.key());
-            head.decode(new ByteReader(entry.value()), paths);
+        page -> {
+          SequencedMap<ByteKey, Head> heads = decodeHeads(page, query.maxBytes());
+          boolean hasMore =
+              page.hasMore() || bodies.hasMore() || heads.size() < page.entries().size();
+          List<Head> coldHeads = heads.values().stream().filter(head -> head.cold != null).toList();
+          Consumer<List<byte[]>> onRead =
+              coldRecords ->
+                  onPage.accept(
+                      new ShardView.Page(joinRecords(heads, records, coldRecords), hasMore));
+          if (coldHeads.isEmpty()) {
+            onRead.accept(List.of());
+          } else {
+            coldReader.readViewRecords(coldHeads, onRead, onFailure);
+          }
+        },
+        onFailure);
+  }
+
+  /** If some heads are cold, omits those after the one whose body exceeds {@code maxBytes}. */
+  private static SequencedMap<ByteKey, Head> decodeHeads(ShardView.Page page, int maxBytes) {
+    SequencedMap<ByteKey, Head> heads = new LinkedHashMap<>();
+    PathCache paths = new PathCache();
+    long byteCount = 0;
+    boolean hasColdHead = false;
+    for (Entry entry : page.entries()) {
+      Head head = new Head();
+      head.decode(new ByteReader(entry.value()), paths);
+      hasColdHead |= head.cold != null;
+      if (hasColdHead && byteCount > maxBytes) {
+        break;
+      }
+      heads.put(toDocumentKey(entry.key()), head);
+      byteCount += head.size;
+    }
+    return heads;
+  }
+
+  private static List<Entry> joinRecords(
+      SequencedMap<ByteKey, Head> heads, Map<ByteKey, byte[]> records, List<byte[]> coldRecords) {
+    Iterator<byte[]> nextCold = coldRecords.iterator();
+    List<Entry> entries = new ArrayList<>();
+    heads.forEach(
+        (key, head) ->
             entries.add(
                 new Entry(
                     toRecordKey(BODY_KEYSPACE, key),
-                    DocumentFormat.encodeViewRecord(records.getOrDefault(key, NO_RECORD), head)));
-          }
-          onPage.accept(new ShardView.Page(entries, heads.hasMore() || bodies.hasMore()));
-        },
-        onFailure);
+                    head.cold != null
+                        ? nextCold.next()
+                        : DocumentFormat.encodeViewRecord(
+                            records.getOrDefault(key, NO_RECORD), head))));
+    return entries;
   }
 
   /** Also maps the end of the body keyspace to that of the head keyspace. */

@@ -1,5 +1,6 @@
 package io.twofold.document.store;
 
+import io.twofold.document.cold.ColdBody;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.Outline;
 import io.twofold.document.json.Outline.KnownArray;
@@ -16,6 +17,7 @@ class Head {
   private static final int IS_RELOCATED = 2;
   private static final int HAS_WRITE_TIME = 4;
   private static final int HAS_LONG_ID = 8;
+  private static final int IS_COLD = 16;
 
   long version;
 
@@ -39,6 +41,9 @@ class Head {
 
   List<KnownArray> arrays = List.of();
 
+  /** Where the body is, if it has no record. */
+  @Nullable ColdBody cold;
+
   final Head copyFrom(Head other) {
     version = other.version;
     writeTimeMs = other.writeTimeMs;
@@ -48,6 +53,7 @@ class Head {
     isRelocated = other.isRelocated;
     size = other.size;
     arrays = other.arrays;
+    cold = other.cold;
     return this;
   }
 
@@ -61,6 +67,7 @@ class Head {
     isRelocated = false;
     size = 0;
     arrays = List.of();
+    cold = null;
   }
 
   final void decode(ByteReader reader, PathCache paths) {
@@ -73,6 +80,7 @@ class Head {
     size = reader.readVarintAsInt();
     writeTimeMs = (flags & HAS_WRITE_TIME) != 0 ? WriteTimes.decodeMs(reader) : WriteTimes.NONE;
     arrays = paths.readArrays(reader);
+    cold = (flags & IS_COLD) != 0 ? ColdBody.decode(reader) : null;
   }
 
   final ByteWriter encode(ByteWriter writer, PathCache paths) {
@@ -81,12 +89,17 @@ class Head {
         (endsWithAppend ? ENDS_WITH_APPEND : 0)
             | (isRelocated ? IS_RELOCATED : 0)
             | (hasLongId ? HAS_LONG_ID : 0)
+            | (cold != null ? IS_COLD : 0)
             | (hasWriteTime ? HAS_WRITE_TIME : 0);
     Versions.encode(version, writer).writeVarint(patchCost).writeByte(flags).writeVarint(size);
     if (hasWriteTime) {
       WriteTimes.encode(writeTimeMs, writer);
     }
-    return paths.writeArrays(arrays, writer);
+    paths.writeArrays(arrays, writer);
+    if (cold != null) {
+      cold.encode(writer);
+    }
+    return writer;
   }
 
   final boolean exists() {

@@ -115,6 +115,7 @@ final class PatchResult {
     }
     // The cursor is at the last edit. Unless that has a time, the store stamps the head.
     head.writeTimeMs = cursor.getWriteTimeMs();
+    head.cold = null;
     head.hasLongId |= cursor.hasLongId();
     if (isNewBody) {
       head.patchCost = 0;

@@ -37,7 +37,7 @@ final class RecordReader {
 
   /**
    * Returns, on the loop and while {@code head} is current, the work to do on its body, which is
-   * null if it is lost.
+   * null if it is lost or cold.
    */
   interface BodyTask<T> {
     Function<@Nullable JsonTree, T> create(Head head);
@@ -100,7 +100,7 @@ final class RecordReader {
     readHead(
         key,
         head -> {
-          if (worker.isInline(head.size)) {
+          if (worker.isInline(head.size) || head.cold != null) {
             readBodyRecord(
                 key,
                 (current, record) ->
@@ -155,7 +155,7 @@ final class RecordReader {
     readHead(
         key,
         head -> {
-          if (!head.exists()) {
+          if (!head.exists() || head.cold != null) {
             callback.accept(head, null);
             return;
           }

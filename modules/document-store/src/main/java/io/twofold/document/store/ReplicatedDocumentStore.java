@@ -24,6 +24,7 @@ import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Countdown;
 import io.twofold.runtime.InternalLimit;
+import io.twofold.runtime.Invariants;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A deleted document leaves no record. Its version is one of the {@link AbsentVersions}.
  */
 public final class ReplicatedDocumentStore
-    implements DocumentStore, RangeLister, IndexedStore, WriteTimeStore {
+    implements DocumentStore, RangeLister, IndexedStore, WriteTimeStore, TieredStore {
   private static final InternalLimit SCAN_PAGE_BYTES =
       new InternalLimit("key_scan_page_bytes", 4 << 20, 16);
 
@@ -72,6 +73,7 @@ public final class ReplicatedDocumentStore
   private final AbsentVersions absentVersions;
   private final RecentDeletions deletions;
   private final ShardEntries entries;
+  private final ColdHeads coldHeads;
   private final RecordKey recordKey = new RecordKey();
   private final PathCache paths = new PathCache();
   private final ByteWriter headBytes = new ByteWriter();
@@ -137,6 +139,8 @@ public final class ReplicatedDocumentStore
             records.loop(),
             firstVersion,
             key -> DocumentKeys.encode(DocumentKeys.getCollectionId(key), ""));
+    this.coldHeads =
+        new ColdHeads(records, this, reader, bodies, attachments, stagedWrites, firstVersion);
     this.entries =
         new ShardEntries(records, this, new BodyScanner(records), worker, catalog, firstVersion);
   }
@@ -158,12 +162,13 @@ public final class ReplicatedDocumentStore
               new ReplicatedDocumentStore(records, worker, pacer, windows, catalog, epoch);
           Runnable onRecovered =
               new Countdown(
-                  3,
+                  4,
                   () -> {
                     store.entries.start();
                     records.whenDurable(() -> callback.accept(store));
                   });
           store.entries.recover(onRecovered);
+          store.coldHeads.recover(onRecovered);
           store.attachments.recover(onRecovered);
           store.bodies.recover(store.reader, onRecovered);
         });
@@ -194,7 +199,7 @@ public final class ReplicatedDocumentStore
                 body == null ? document.withLostBody() : document.withValue(body.read(projection));
           },
           document -> {
-            if (document.isBodyLost()) {
+            if (document.isBodyLost() && document.cold() == null) {
               reportLostBody(key);
             }
             deliver.accept(document);
@@ -293,6 +298,7 @@ public final class ReplicatedDocumentStore
       return true;
     }
     if (result.kind == Kind.NEEDS_BODY) {
+      Invariants.check(head.cold == null, "a recall precedes an edit of a cold body (R272)");
       releaseLargeWrite(update);
       computeFromBody(update, head);
       return false;
@@ -449,6 +455,8 @@ public final class ReplicatedDocumentStore
     }
     if (result.kind != Kind.HEAD_ONLY && result.head.writeTimeMs == WriteTimes.NONE) {
       result.head.writeTimeMs = writeClock.getAsLong();
+    } else if (result.head.writeTimeMs == WriteTimes.UNCHANGED) {
+      result.head.writeTimeMs = oldHead.writeTimeMs;
     }
     headBytes.truncate(0);
     records.put(
@@ -524,6 +532,11 @@ public final class ReplicatedDocumentStore
   }
 
   @Override
+  public ColdHeads getColdHeads() {
+    return coldHeads;
+  }
+
+  @Override
   public void setWriteClock(LongSupplier clock) {
     writeClock = clock;
   }
@@ -575,7 +588,9 @@ public final class ReplicatedDocumentStore
         getVersion(key, head, attached),
         attached == null ? NO_ATTACHMENT : attached.bytes,
         head.exists() ? new Outline(head.size, head.arrays) : Outline.ABSENT,
-        null);
+        null,
+        false,
+        head.cold);
   }
 
   private long getVersion(ByteKey key, Head head, @Nullable Attached attached) {

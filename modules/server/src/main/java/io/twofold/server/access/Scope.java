@@ -13,6 +13,7 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.model.StoreName;
 import io.twofold.model.TableIndexes;
+import io.twofold.model.Tiering;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import java.util.LinkedHashMap;
@@ -87,7 +88,8 @@ public record Scope(Set<StoreName> stores, IdPrefixes idPrefixes) {
         catalog.expiryPolicies().stream()
             .filter(policy -> storeIds.contains(policy.storeId()))
             .toList(),
-        List.of());
+        List.of(),
+        Tiering.NONE);
   }
 
   /** A foreign key to another table appears as its plain index. */

@@ -13,6 +13,7 @@ import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.ColdStatus;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ImportStep;
 import io.twofold.model.Inspection;
@@ -399,6 +400,31 @@ public final class Session {
     return verificationId == null
         ? archive.verifyArchive(isDeep)
         : archive.pollVerification(verificationId, isDeep);
+  }
+
+  public CompletableFuture<ColdStatus> startColdTier(String url) {
+    return runAdminCall(
+        "start_cold_tier",
+        LOGGED_URL.matcher(url).matches() ? url : "an omitted URL",
+        () -> services.cluster().getColdTier().startColdTier(url));
+  }
+
+  public CompletableFuture<ColdStatus> setTiering(
+      String collection, String after, @Nullable ChangeToken token) {
+    return runAdminCall(
+        "set_tiering",
+        collection + " after " + after,
+        () -> services.cluster().getColdTier().setTiering(collection, after, token));
+  }
+
+  public CompletableFuture<ColdStatus> getColdStatus() {
+    return filterByScope(
+        services.cluster().getColdTier().getColdStatus(), StatusFilter::filterCold);
+  }
+
+  public CompletableFuture<ColdStatus> deleteColdPin(String name) {
+    return runAdminCall(
+        "delete_cold_pin", name, () -> services.cluster().getColdTier().deletePin(name));
   }
 
   public CompletableFuture<Catalog> getCatalog() {

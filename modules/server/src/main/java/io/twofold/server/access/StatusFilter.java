@@ -5,7 +5,9 @@ import io.twofold.model.ClusterStatus;
 import io.twofold.model.ClusterStatus.DatabaseState;
 import io.twofold.model.ClusterStatus.NodeStatus;
 import io.twofold.model.ClusterStatus.ShardStatus;
+import io.twofold.model.ColdStatus;
 import io.twofold.model.SplitStatus;
+import io.twofold.model.StoreName;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,19 @@ final class StatusFilter {
         archive.lagMs(),
         archive.shardsWithoutBase(),
         omitText(archive.problem()));
+  }
+
+  static ColdStatus filterCold(Scope scope, ColdStatus cold) {
+    return new ColdStatus(
+        cold.state(),
+        cold.url(),
+        cold.collections().stream()
+            .filter(each -> scope.stores().contains(StoreName.ofCollection(each.name())))
+            .toList(),
+        cold.erasedUntil(),
+        cold.lowestPin(),
+        cold.foreignPins(),
+        omitText(cold.problem()));
   }
 
   private static NodeStatus filterNode(NodeStatus node) {

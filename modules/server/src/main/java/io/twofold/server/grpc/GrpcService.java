@@ -13,6 +13,7 @@ import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.twofold.api.ArchiveProtos;
 import io.twofold.api.AttachmentProtos;
+import io.twofold.api.ColdProtos;
 import io.twofold.api.GrpcErrors;
 import io.twofold.api.ImportProtos;
 import io.twofold.api.InspectionProtos;
@@ -263,6 +264,37 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
                 request.hasVerificationId() ? request.getVerificationId() : null,
                 request.getDeep()),
         ArchiveProtos::toProto);
+  }
+
+  @Override
+  public void startColdTier(
+      Proto.StartColdTierRequest request, StreamObserver<Proto.ColdStatus> observer) {
+    respond(observer, session -> session.startColdTier(request.getUrl()), ColdProtos::toProto);
+  }
+
+  @Override
+  public void setTiering(
+      Proto.SetTieringRequest request, StreamObserver<Proto.ColdStatus> observer) {
+    respond(
+        observer,
+        session ->
+            session.setTiering(
+                request.getCollection(),
+                request.getAfter(),
+                request.hasChangeToken() ? ChangeToken.parse(request.getChangeToken()) : null),
+        ColdProtos::toProto);
+  }
+
+  @Override
+  public void getColdStatus(
+      Proto.GetColdStatusRequest request, StreamObserver<Proto.ColdStatus> observer) {
+    respond(observer, Session::getColdStatus, ColdProtos::toProto);
+  }
+
+  @Override
+  public void deleteColdPin(
+      Proto.DeleteColdPinRequest request, StreamObserver<Proto.ColdStatus> observer) {
+    respond(observer, session -> session.deleteColdPin(request.getName()), ColdProtos::toProto);
   }
 
   @Override

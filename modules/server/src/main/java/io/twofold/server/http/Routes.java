@@ -206,6 +206,10 @@ final class Routes {
     add("POST", "/v1/archive/start", ArchiveRoutes::startArchive);
     add("POST", "/v1/archive/stop", ArchiveRoutes::stopArchive);
     add("POST", "/v1/archive/verify", ArchiveRoutes::verifyArchive);
+    add("GET", "/v1/cold", ColdRoutes::getStatus);
+    add("POST", "/v1/cold/start", ColdRoutes::startColdTier);
+    add("POST", "/v1/cold/unpin", ColdRoutes::deletePin);
+    add("POST", "/v1/collections/*/tiering", ColdRoutes::setTiering);
     add("GET", "/health", HealthRoutes::getHealth);
     add("GET", "/ready", call -> HealthRoutes.getReadiness(call, identityCheck.history().get()));
     add("GET", "/metrics", call -> scrapeMetrics(call, meters));

@@ -14,6 +14,7 @@ import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.model.TableIndexes;
 import io.twofold.model.TableSchema;
+import io.twofold.model.Tiering;
 import io.twofold.replication.ValueCodec;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
@@ -27,7 +28,8 @@ import java.util.Map;
  * lacks some fields, and format 3 only {@code attached_version}. Format 4 has {@code store_imports}
  * in place of {@code imports}, and no {@code detachments}. Format 6 is format 5 followed by a
  * {@link ShardMap}. A catalog with the founding map has format 5. Format 7 has an optional map, and
- * marks definitions that release 0.5.0 would ignore.
+ * marks definitions that release 0.5.0 would ignore. Format 8 adds the former definitions, and
+ * format 9 the {@link Tiering}.
  */
 public final class CatalogCodec {
   private static final int FORMAT_VERSION = 5;
@@ -36,21 +38,24 @@ public final class CatalogCodec {
   private static final int VERSION_6_FORMAT_VERSION = 7;
 
   private static final int FORMER_DEFINITIONS_FORMAT_VERSION = 8;
+  private static final int TIERING_FORMAT_VERSION = 9;
 
   private CatalogCodec() {}
 
   public static void encode(Catalog catalog, ByteWriter writer) {
     ShardMap shardMap = catalog.changedShardMap();
     int earlierFormat = shardMap == null ? FORMAT_VERSION : SHARD_MAP_FORMAT_VERSION;
+    String coldUrl = catalog.tiering().url();
     boolean needsClusterVersion7 =
-        FormerDefinitions.isUsedIn(catalog) || IndexSortTypes.isUsedIn(catalog);
+        coldUrl != null || FormerDefinitions.isUsedIn(catalog) || IndexSortTypes.isUsedIn(catalog);
     int laterFormat =
         needsClusterVersion7 ? FORMER_DEFINITIONS_FORMAT_VERSION : VERSION_6_FORMAT_VERSION;
     boolean isLaterFormat = needsClusterVersion6(catalog) || needsClusterVersion7;
     writer
         .writeByte(0)
         .writeByte(0)
-        .writeByte(isLaterFormat ? laterFormat : earlierFormat)
+        .writeByte(
+            coldUrl != null ? TIERING_FORMAT_VERSION : isLaterFormat ? laterFormat : earlierFormat)
         .writeBytes(SchemaProtos.toProto(catalog).toByteArray());
     if (isLaterFormat) {
       writer.writeBoolean(shardMap != null);
@@ -62,6 +67,14 @@ public final class CatalogCodec {
       writer.writeList(
           catalog.formerDefinitions(),
           (former, output) -> encode(former.withoutImported(), output));
+    }
+    if (coldUrl != null) {
+      Tiering tiering = catalog.tiering();
+      writer.writeString(coldUrl).writeVarint(tiering.generation()).writeVarint(tiering.floor());
+      writer.writeList(
+          tiering.policies(),
+          (policy, output) ->
+              output.writeVarint(policy.collectionId()).writeVarint(policy.afterMs()));
     }
   }
 
@@ -90,12 +103,12 @@ public final class CatalogCodec {
       return decodeFormat1(version, nextId, reader);
     }
     int formatVersion = reader.readByte();
-    if (formatVersion < 2 || formatVersion > FORMER_DEFINITIONS_FORMAT_VERSION) {
+    if (formatVersion < 2 || formatVersion > TIERING_FORMAT_VERSION) {
       throw new DecodingException(
           "catalog has format version "
               + formatVersion
               + ", expected 2 to "
-              + FORMER_DEFINITIONS_FORMAT_VERSION);
+              + TIERING_FORMAT_VERSION);
     }
     try {
       Catalog catalog = SchemaProtos.fromProto(Proto.Catalog.parseFrom(reader.readBytes()));
@@ -103,12 +116,23 @@ public final class CatalogCodec {
           || (formatVersion >= VERSION_6_FORMAT_VERSION && reader.readBoolean())) {
         catalog = catalog.withShardMap(decodeShardMap(reader));
       }
-      return formatVersion == FORMER_DEFINITIONS_FORMAT_VERSION
-          ? catalog.withFormerDefinitions(reader.readList(CatalogCodec::decode))
+      if (formatVersion >= FORMER_DEFINITIONS_FORMAT_VERSION) {
+        catalog = catalog.withFormerDefinitions(reader.readList(CatalogCodec::decode));
+      }
+      return formatVersion == TIERING_FORMAT_VERSION
+          ? catalog.withTiering(decodeTiering(reader))
           : catalog;
     } catch (InvalidProtocolBufferException e) {
       throw new DecodingException("malformed catalog: " + e.getMessage());
     }
+  }
+
+  private static Tiering decodeTiering(ByteReader reader) {
+    return new Tiering(
+        reader.readString(),
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.readList(input -> new Tiering.Policy(input.readVarintAsInt(), input.readVarint())));
   }
 
   private static void encodeShardMap(ShardMap shardMap, ByteWriter writer) {

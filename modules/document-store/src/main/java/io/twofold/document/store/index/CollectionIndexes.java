@@ -1,5 +1,7 @@
 package io.twofold.document.store.index;
 
+import io.twofold.document.cold.ColdBody;
+import io.twofold.document.cold.ColdPointer;
 import io.twofold.document.json.EditCursor;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.JsonTree;
@@ -74,7 +76,33 @@ public final class CollectionIndexes {
   public IndexUpdate computeUpdate(
       ByteKey documentKey, byte @Nullable [] oldText, Patch patch, ValueMapping mapping) {
     JsonTree body = new JsonTree(oldText);
-    List<ByteKey> oldKeys = listEntries(documentKey, body);
+    return computeUpdate(documentKey, body, listEntries(documentKey, body), patch, mapping);
+  }
+
+  /** Needs no text, if {@code cold} has this version and {@code patch} discards the body. */
+  public IndexUpdate computeColdUpdate(ByteKey documentKey, ColdBody cold, Patch patch) {
+    List<ByteKey> oldKeys =
+        cold.valueKeys().stream()
+            .map(valueKey -> EntryKeys.toEntryKey(valueKey.bytes(), documentKey))
+            .toList();
+    return computeUpdate(documentKey, new JsonTree(null), oldKeys, patch, ValueMapping.VERBATIM);
+  }
+
+  /** Returns what the head of a document with {@code text} has once it is at {@code pointer}. */
+  public ColdBody createColdBody(ByteKey documentKey, byte[] text, ColdPointer pointer) {
+    List<ByteKey> valueKeys =
+        listEntries(documentKey, new JsonTree(text)).stream()
+            .map(entryKey -> new ByteKey(EntryKeys.getValueKey(entryKey.bytes())))
+            .toList();
+    return new ColdBody(pointer, getVersion(), valueKeys);
+  }
+
+  private IndexUpdate computeUpdate(
+      ByteKey documentKey,
+      JsonTree body,
+      List<ByteKey> oldKeys,
+      Patch patch,
+      ValueMapping mapping) {
     patch.decodeEdits().forEach(body::apply);
     List<ByteKey> newKeys = listEntries(documentKey, normalizeBody(body, mapping));
     return new IndexUpdate(

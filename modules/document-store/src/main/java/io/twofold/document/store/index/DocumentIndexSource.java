@@ -1,11 +1,13 @@
 package io.twofold.document.store.index;
 
+import io.twofold.document.cold.ColdRead;
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.store.BodyScanner;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.Document;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;
+import io.twofold.document.store.TieredStore;
 import io.twofold.replication.index.IndexBuilder;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Countdown;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,7 +159,7 @@ final class DocumentIndexSource implements IndexBuilder.Source {
     private final List<ByteKey> unreadKeys;
     private final Consumer<IndexBuilder.Page> onRead;
     private final List<byte[]> entryKeys;
-    private boolean hasLostBody;
+    private @Nullable String blockage;
 
     PageRead(
         List<ByteKey> keys,
@@ -170,15 +173,16 @@ final class DocumentIndexSource implements IndexBuilder.Source {
     }
 
     void readFrom(int fromIndex) {
-      if (hasLostBody) {
-        onRead.accept(
-            new IndexBuilder.Page(
-                List.of(), keys.getFirst().bytes(), "a document " + Document.LOST_BODY_MESSAGE));
+      if (blockage != null) {
+        onRead.accept(new IndexBuilder.Page(List.of(), keys.getFirst().bytes(), blockage));
       } else if (fromIndex == unreadKeys.size()) {
         byte[] nextKey = keys.isEmpty() ? null : DocumentKeys.getSuccessor(keys.getLast()).bytes();
         onRead.accept(new IndexBuilder.Page(entryKeys, nextKey, null));
       } else {
         int toIndex = Math.min(unreadKeys.size(), fromIndex + CONCURRENT_READ_COUNT);
+        if (store instanceof TieredStore tiered) {
+          tiered.getColdHeads().prefetchBodies(unreadKeys.subList(fromIndex, toIndex));
+        }
         Countdown.runAll(
             unreadKeys.subList(fromIndex, toIndex),
             this::readDocument,
@@ -192,17 +196,50 @@ final class DocumentIndexSource implements IndexBuilder.Source {
           readPath,
           DocumentStore.Consistency.POSSIBLY_STALE,
           document -> {
-            hasLostBody |= document.isBodyLost();
+            if (document.cold() != null) {
+              var _ =
+                  ((TieredStore) store)
+                      .getColdHeads()
+                      .readRecord(document.cold())
+                      .thenAccept(
+                          read ->
+                              worker.loop().execute(() -> addColdEntry(key, read, onCompleted)));
+              return;
+            }
+            if (document.isBodyLost()) {
+              blockage = "a document " + Document.LOST_BODY_MESSAGE;
+            }
             byte[] value = document.value();
-            worker.<@Nullable ByteKey>run(
+            addEntry(
                 value == null ? 0 : value.length,
                 () -> index.findEntry(key, new JsonTree(value), readPath),
-                entryKey -> {
-                  if (entryKey != null) {
-                    entryKeys.add(entryKey.bytes());
-                  }
-                  onCompleted.run();
-                });
+                onCompleted);
+          });
+    }
+
+    private void addColdEntry(ByteKey key, ColdRead read, Runnable onCompleted) {
+      switch (read) {
+        case ColdRead.Found found ->
+            addEntry(
+                Long.MAX_VALUE,
+                () -> index.findEntry(key, new JsonTree(found.decodeText())),
+                onCompleted);
+        case ColdRead.Failed(String cause) -> {
+          blockage = cause;
+          onCompleted.run();
+        }
+      }
+    }
+
+    private void addEntry(long byteCount, Supplier<@Nullable ByteKey> task, Runnable onCompleted) {
+      worker.<@Nullable ByteKey>run(
+          byteCount,
+          task,
+          entryKey -> {
+            if (entryKey != null) {
+              entryKeys.add(entryKey.bytes());
+            }
+            onCompleted.run();
           });
     }
   }

@@ -1,4 +1,4 @@
-package io.twofold.archive.store;
+package io.twofold.objectstore;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
@@ -7,12 +7,12 @@ import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Where an archive is. Its text holds no secret, so it is stored and shown. */
-public sealed interface ArchiveUrl {
+/** Where an {@link ObjectStore} is. Its text holds no secret, so it is stored and shown. */
+public sealed interface StoreUrl {
   int MAX_LENGTH = 700;
 
   /** An absolute path, which must name the same file system on every node. */
-  record Directory(Path path) implements ArchiveUrl {
+  record Directory(Path path) implements StoreUrl {
     @Override
     public String toString() {
       return path.toString();
@@ -20,7 +20,7 @@ public sealed interface ArchiveUrl {
   }
 
   /** A bucket, and a prefix that is empty or ends with a slash. */
-  record S3(String bucket, String prefix) implements ArchiveUrl {
+  record S3(String bucket, String prefix) implements StoreUrl {
     private static final Pattern SYNTAX =
         Pattern.compile("(?i:s3)://([\\w.-]{3,255})((?:/(?!\\.\\.?(?:/|$))[^/?#\\p{Cntrl}]+)*)/*");
 
@@ -38,7 +38,7 @@ public sealed interface ArchiveUrl {
   /**
    * Throws an INVALID {@link TwofoldException}, which omits {@code text} since it may hold a key.
    */
-  static ArchiveUrl parse(String text) {
+  static StoreUrl parse(String text) {
     if (text.length() > MAX_LENGTH) {
       throw createError("is longer than " + MAX_LENGTH + " characters");
     }
@@ -58,6 +58,6 @@ public sealed interface ArchiveUrl {
   }
 
   private static TwofoldException createError(String violation) {
-    return TwofoldException.invalid(ErrorCode.MALFORMED, "the archive's url " + violation);
+    return TwofoldException.invalid(ErrorCode.MALFORMED, "url " + violation);
   }
 }

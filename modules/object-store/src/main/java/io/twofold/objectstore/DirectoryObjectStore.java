@@ -1,4 +1,4 @@
-package io.twofold.archive.store;
+package io.twofold.objectstore;
 
 import static java.util.Objects.requireNonNull;
 
@@ -29,10 +29,10 @@ public final class DirectoryObjectStore implements ObjectStore {
   /** Opens directories, and refuses every other URL. */
   public static final ObjectStore.Factory FACTORY =
       url -> {
-        if (url instanceof ArchiveUrl.Directory(Path path)) {
+        if (url instanceof StoreUrl.Directory(Path path)) {
           return new DirectoryObjectStore(path);
         }
-        throw new IOException("this node can archive only to a directory, not to " + url);
+        throw new IOException("this node can use only a directory, not " + url);
       };
 
   private static final String STAGING_DIRECTORY = ".staging";
@@ -90,6 +90,20 @@ public final class DirectoryObjectStore implements ObjectStore {
   @Override
   public InputStream openObject(String name) throws IOException {
     return Files.newInputStream(root.resolve(name));
+  }
+
+  @Override
+  public byte[] readRange(String name, long offset, int length) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(length);
+    try (FileChannel channel = FileChannel.open(root.resolve(name))) {
+      while (bytes.hasRemaining()) {
+        if (channel.read(bytes, offset + bytes.position()) < 0) {
+          throw new EOFException(
+              "%s ends before offset %d".formatted(root.resolve(name), offset + length));
+        }
+      }
+    }
+    return bytes.array();
   }
 
   @Override
@@ -154,7 +168,7 @@ public final class DirectoryObjectStore implements ObjectStore {
     Path topDirectory = root.resolve(name.substring(0, name.indexOf('/')));
     if (!Files.isDirectory(topDirectory)) {
       throw new IOException(
-          "directory %s does not exist; every node must have the archive's file system mounted"
+          "directory %s does not exist; every node must have its file system mounted"
               .formatted(topDirectory));
     }
     Directories.createDurably(topDirectory.resolve(STAGING_DIRECTORY));

@@ -1,9 +1,10 @@
-package io.twofold.archive.store;
+package io.twofold.objectstore;
 
 import io.twofold.runtime.ByteWriter;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.FileSystemException;
 import java.util.List;
 
 /**
@@ -13,13 +14,20 @@ import java.util.List;
 public interface ObjectStore extends AutoCloseable {
   /** Opens the store at a URL. */
   interface Factory {
-    ObjectStore openStore(ArchiveUrl url) throws IOException;
+    ObjectStore openStore(StoreUrl url) throws IOException;
   }
 
   /** The bytes of an object, which a store may read more than once. */
   interface Content {
     /** Returns a stream that starts with the object's bytes, and may continue beyond them. */
     InputStream openStream() throws IOException;
+  }
+
+  /** Adds the kind of a {@link FileSystemException} whose message is only a path. */
+  static String describeException(IOException exception) {
+    return exception instanceof FileSystemException failure && failure.getReason() == null
+        ? failure.getMessage() + ": " + failure.getClass().getSimpleName()
+        : String.valueOf(exception.getMessage());
   }
 
   /** Writes an object. If the name exists, the caller guarantees that it has the same bytes. */
@@ -40,6 +48,9 @@ public interface ObjectStore extends AutoCloseable {
 
   /** Opens an object, or throws {@link java.nio.file.NoSuchFileException}. */
   InputStream openObject(String name) throws IOException;
+
+  /** Reads exactly {@code length} bytes of an object with one request, or throws. */
+  byte[] readRange(String name, long offset, int length) throws IOException;
 
   boolean hasObject(String name) throws IOException;
 

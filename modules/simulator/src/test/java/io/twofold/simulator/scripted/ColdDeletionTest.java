@@ -1,0 +1,181 @@
+package io.twofold.simulator.scripted;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.document.cold.ColdLocation;
+import io.twofold.document.cold.Pin;
+import io.twofold.model.ClusterChange;
+import io.twofold.model.ColdStatus;
+import io.twofold.model.Request;
+import io.twofold.model.Result;
+import io.twofold.model.Status;
+import io.twofold.simulation.SimulatedWorld;
+import io.twofold.simulator.Host;
+import io.twofold.topology.metadata.ColdSettings;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Generations, floors, pins and the deletion of segments (R276 to R280). */
+class ColdDeletionTest extends TieredCluster {
+  private static final int TALLY_COUNT = 4;
+
+  /** The rewrite interval, the deletion delay and four generations, with some slack. */
+  private static final long ERASURE_MS = 12_000;
+
+  @BeforeEach
+  void start() {
+    startColdCluster();
+    changeCluster(new ClusterChange.SetSetting(ColdSettings.REWRITE_INTERVAL_KEY, "2s"));
+    changeCluster(new ClusterChange.SetSetting(ColdSettings.DELETION_DELAY_KEY, "4s"));
+  }
+
+  @Test
+  void deletedDocumentLeavesTheSegmentsAndTheOthersStay() {
+    commit(putTrip("secret-key", 7), first.increment());
+    moveAll(TALLY_COUNT + 1);
+    assertThat(hasSegmentWith("secret-key")).isTrue();
+
+    commit(deleteTrip("secret-key"));
+    Instant deletionTime = getWallTime();
+    world.runFor(ERASURE_MS);
+
+    assertThat(hasSegmentWith("secret-key")).isFalse();
+    assertThat(getColdStatus().erasedUntil()).isBetween(deletionTime, getWallTime());
+    assertThat(getColdStatus().state()).isEqualTo(ColdStatus.State.CURRENT);
+    restartDocumentNodes();
+    assertThat(readCounts(first, second)).containsExactly(1L, 0L);
+  }
+
+  @Test
+  void snapshotReadsItsSegmentsWithinTheDelay() {
+    changeCluster(new ClusterChange.SetSetting(ColdSettings.REWRITE_INTERVAL_KEY, "1s"));
+    changeCluster(new ClusterChange.SetSetting(ColdSettings.DELETION_DELAY_KEY, "7s"));
+    moveAll(TALLY_COUNT);
+    String snapshot = openSnapshot();
+
+    world.runFor(6_500);
+
+    assertThat(call(new Request.ReadSnapshot(snapshot, List.of(first.read()), 0)).results())
+        .containsExactly(new Result.Document("[]"));
+  }
+
+  @Test
+  void segmentsStayWhileAShardOrItsChildCannotRewriteThem() {
+    moveAll(TALLY_COUNT);
+    objects.failWrites(name -> name.startsWith("segments/"));
+    // Only the child keeps a cold document.
+    commit(first.delete(), second.delete(), kept.delete());
+
+    splitShard(parent);
+    world.runFor(2 * ERASURE_MS);
+
+    restartDocumentNodes();
+    assertThat(readCounts(moved)).containsExactly(0L);
+    assertThat(getColdStatus().state()).isEqualTo(ColdStatus.State.BEHIND);
+  }
+
+  @Test
+  void lockedDocumentKeepsItsGeneration() {
+    moveAll(TALLY_COUNT);
+    String handle = beginWith(ID, first.read());
+
+    world.runFor(2 * ERASURE_MS);
+    call(createCommit(handle));
+
+    restartDocumentNodes();
+    assertThat(readCounts(first)).containsExactly(0L);
+  }
+
+  @Test
+  void archiveKeepsTheSegmentsOfItsPointsUntilItsPinIsDeleted() {
+    commit(putTrip("secret-key", 7));
+    moveAll(TALLY_COUNT + 1);
+    waitFor(getService().getArchive().startArchive("/archive", "1d", null));
+    cluster.waitUntil(
+        "the archive has a point",
+        PASS_TIMEOUT_MS,
+        () -> waitFor(getService().getArchive().getArchiveStatus()).latestTime() != null);
+    commit(deleteTrip("secret-key"));
+
+    world.runFor(ERASURE_MS);
+    assertThat(hasSegmentWith("secret-key")).isTrue();
+    waitFor(getService().getArchive().stopArchive(null));
+    world.runFor(ERASURE_MS);
+    assertThat(hasSegmentWith("secret-key")).isTrue();
+
+    assertThat(getColdStatus().foreignPins()).singleElement().asString().contains("-archive");
+    waitFor(getService().getColdTier().deletePin(getColdStatus().foreignPins().getFirst()));
+    world.runFor(1_000);
+    assertThat(hasSegmentWith("secret-key")).isFalse();
+  }
+
+  @Test
+  void pinOfAnotherClusterKeepsItsSegments() throws IOException {
+    commit(putTrip("secret-key", 7));
+    moveAll(TALLY_COUNT + 1);
+    long floor = Pin.parseName(getColdStatus().lowestPin()).orElseThrow().floor();
+    Pin foreignPin = Pin.create("fork", floor, "1");
+    new ColdLocation(objects).writePin(foreignPin);
+    commit(deleteTrip("secret-key"));
+
+    world.runFor(ERASURE_MS);
+
+    assertThat(hasSegmentWith("secret-key")).isTrue();
+    assertThat(getColdStatus().foreignPins()).containsExactly(foreignPin.name());
+  }
+
+  @Test
+  void imagesWithinTheDelayKeepTheirDocuments() {
+    changeCluster(new ClusterChange.SetSetting(ColdSettings.DELETION_DELAY_KEY, "7s"));
+    moveAll(TALLY_COUNT);
+    world.runFor(ERASURE_MS);
+
+    rollBackAllNodesAfter(5_000);
+
+    assertThat(readCounts(first, second)).containsOnly(0L);
+    assertThat(getColdStatus().state()).isEqualTo(ColdStatus.State.CURRENT);
+  }
+
+  @Test
+  void olderImagesDivergeAndMoveNothing() {
+    moveAll(TALLY_COUNT);
+    commit(putTrip(key0, 7));
+
+    rollBackAllNodesAfter(ERASURE_MS);
+    setTiering("0s");
+    Set<String> segments = Set.copyOf(getSegments().keySet());
+    world.runFor(ERASURE_MS);
+
+    assertThat(getColdStatus().state()).isEqualTo(ColdStatus.State.DIVERGED);
+    assertThat(getSegments().keySet()).isEqualTo(segments);
+    assertThat(call(createOneShot(null, 1_000, first.read())).status()).isEqualTo(Status.RETRY);
+    assertThat(commit(getDocument(key0)).results().getFirst()).isInstanceOf(Result.Document.class);
+  }
+
+  private void rollBackAllNodesAfter(long durationMs) {
+    stopAllNodes();
+    List<Host.Image> images = cluster.hosts().stream().map(Host::takeImage).toList();
+    startAllNodes();
+    world.runFor(durationMs);
+    stopAllNodes();
+    cluster.hosts().forEach(host -> host.restoreImage(images.get(host.id())));
+    startAllNodes();
+    cluster.waitUntilSettled();
+    world.runFor(2_000);
+  }
+
+  /** A segment has its keys as plain text. */
+  private boolean hasSegmentWith(String key) {
+    return getSegments().values().stream()
+        .anyMatch(bytes -> new String(bytes, UTF_8).contains(key));
+  }
+
+  private Instant getWallTime() {
+    return Instant.ofEpochMilli(SimulatedWorld.START_WALL_CLOCK_MS + world.nowMs());
+  }
+}

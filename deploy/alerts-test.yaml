@@ -46,6 +46,16 @@ tests:
             exp_annotations: {summary: "Replicas are on an unreachable node.", runbook: "docs/operations/alerts.md#twofoldreplicalost"}
   - interval: 5m
     input_series:
+      - {series: 'twofold_node_slow{job="twofold",instance="a"}', values: 0+0x300 1+0x300}
+    alert_rule_test:
+      - {alertname: TwofoldNodeSlow, eval_time: 25h}
+      - alertname: TwofoldNodeSlow
+        eval_time: 50h
+        exp_alerts:
+          - exp_labels: {severity: warning, job: twofold, instance: a}
+            exp_annotations: {summary: "The work of a waits much longer than that of its peers.", runbook: "docs/operations/alerts.md#twofoldnodeslow"}
+  - interval: 5m
+    input_series:
       - {series: 'twofold_shards_unsettled{job="twofold",instance="a"}', values: 0+0x300 1+0x300}
     alert_rule_test:
       - {alertname: TwofoldShardUnsettled, eval_time: 25h}

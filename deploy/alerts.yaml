@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: "Replicas are on an unreachable node."
           runbook: docs/operations/alerts.md#twofoldreplicalost
+      - alert: TwofoldNodeSlow
+        expr: twofold_node_slow == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The work of {{ $labels.instance }} waits much longer than that of its peers."
+          runbook: docs/operations/alerts.md#twofoldnodeslow
       - alert: TwofoldShardUnsettled
         expr: min by (job) (twofold_shards_unsettled) > 0
         for: 30m

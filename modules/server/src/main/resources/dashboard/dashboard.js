@@ -32,6 +32,7 @@ function renderWarnings(status) {
   const describeShards = (entries) => entries[0].shard + (entries.length > 1 ? ` and ${entries.length - 1} more` : "");
   const lines = [
     ...status.nodes.filter((node) => !node.reachable).map((node) => `${node.name} is unreachable: start it on ${node.host}, or check its log and network`),
+    ...status.nodes.filter((node) => node.slow).map((node) => `${node.name} is slow: check the CPU steal, disk, collector and network of ${node.host}`),
     ...status.nodes.flatMap((node) => node.warnings.map((text) => `${node.name}: ${text}`)),
     ...[...Map.groupBy(shardWarnings, ({ text }) => text)].map(([text, entries]) => `${describeShards(entries)}: ${text}`),
   ];
@@ -41,10 +42,11 @@ function renderWarnings(status) {
 function renderShards(status) {
   renderTable(
     "shards",
-    ["Node", "State", "Version", "Zone", "Replicas"],
+    ["Node", "State", "Latency", "Version", "Zone", "Replicas"],
     status.nodes.map((node) => [
       node.name,
       [node.reachable ? "up" : createElement("span", "bad", "unreachable"), node.state === "active" ? "" : `, ${node.state}`],
+      createElement("span", node.slow ? "bad" : "", `${node.commit_latency_ms.toFixed(1)} ms${node.slow ? ", slow" : ""}`),
       node.version,
       node.zone,
       status.shards.filter((shard) => shard.replicas.includes(node.name)).map((shard) => createShardBadge(shard, node.name)),
@@ -217,6 +219,7 @@ function summarizeCluster(status, inspection) {
   ]
     .filter(([count]) => count > 0)
     .map(([count, text]) => count + text)
+    .concat(status.nodes.filter((node) => node.slow).map((node) => `${node.name} is slow`))
     .concat(hasArchiveProblem() ? [`the archive's state is ${archive.state ?? "unknown"}`] : []);
   renderSummary(
     [`${upCount} of ${status.nodes.length} nodes up, ${ledCount} of ${status.shards.length} shards have a leader`, ...problems].join("; "),

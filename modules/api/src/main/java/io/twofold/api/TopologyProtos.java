@@ -47,7 +47,9 @@ public final class TopologyProtos {
             .setStateValue(node.state().ordinal())
             .addAllWarnings(node.warnings())
             .setFull(node.full())
-            .setMaxClusterVersion(node.maxClusterVersion());
+            .setMaxClusterVersion(node.maxClusterVersion())
+            .setCommitLatencyMs(node.commitLatencyMs())
+            .setSlow(node.slow());
     return (node.version() == null ? proto : proto.setVersion(node.version())).build();
   }
 
@@ -170,7 +172,9 @@ public final class TopologyProtos {
         proto.hasVersion() ? proto.getVersion() : null,
         List.copyOf(proto.getWarningsList()),
         proto.getFull(),
-        proto.getMaxClusterVersion());
+        proto.getMaxClusterVersion(),
+        proto.getCommitLatencyMs(),
+        proto.getSlow());
   }
 
   public static ClusterStatus.ShardStatus fromProto(Proto.ShardStatus proto) {

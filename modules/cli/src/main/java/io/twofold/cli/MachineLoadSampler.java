@@ -39,6 +39,7 @@ final class MachineLoadSampler implements MachineLoad {
 
   private final boolean hasAllNodes;
   private final IntConsumer cpuPercentListener;
+  private final WakeUpProbe wakeUpProbe = WakeUpProbe.start();
   private CpuTicks lastTicks = readTicks();
   private long lastCompilationTimeMs;
   private volatile boolean isWarmingUp;
@@ -70,6 +71,11 @@ final class MachineLoadSampler implements MachineLoad {
   @Override
   public int cpuPercent() {
     return cpuPercent;
+  }
+
+  @Override
+  public double pollMaxWakeUpDelayMs() {
+    return wakeUpProbe.pollMaxDelayMs();
   }
 
   private void takeSample() {

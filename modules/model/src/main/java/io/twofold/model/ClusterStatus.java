@@ -97,6 +97,9 @@ public record ClusterStatus(
    * @param warnings what is wrong with its data directory, settings or credentials
    * @param full whether its disk has no space for new data
    * @param maxClusterVersion the highest cluster version of that release, or 0
+   * @param commitLatencyMs how long its work waits for threads, the log's sync and queues, or 0 if
+   *     it does not report that
+   * @param slow whether that is much longer than on its peers, so that it gives up its shards
    */
   public record NodeStatus(
       String name,
@@ -111,7 +114,9 @@ public record ClusterStatus(
       @Nullable String version,
       List<String> warnings,
       boolean full,
-      int maxClusterVersion) {}
+      int maxClusterVersion,
+      double commitLatencyMs,
+      boolean slow) {}
 
   /**
    * A shard, with its nodes by name.
@@ -292,7 +297,6 @@ public record ClusterStatus(
     return shards.stream().allMatch(ShardStatus::isSettled) && splits.pending().isEmpty();
   }
 
-  /** Returns the names of the nodes whose disks have no space for new data. */
   /** Returns the nodes that have a volume whose writes hang or fail. */
   public List<String> listStalledNodes() {
     return nodes.stream()
@@ -305,8 +309,14 @@ public record ClusterStatus(
     return nodeWarnings.stream().anyMatch(text -> text.startsWith(STALLED_DISK_WARNING));
   }
 
+  /** Returns the names of the nodes whose disks have no space for new data. */
   public List<String> listFullNodes() {
     return nodes.stream().filter(NodeStatus::full).map(NodeStatus::name).toList();
+  }
+
+  /** Returns the names of the nodes whose work waits much longer than that of their peers. */
+  public List<String> listSlowNodes() {
+    return nodes.stream().filter(NodeStatus::slow).map(NodeStatus::name).toList();
   }
 
   /** Returns the shards that refuse new data, because every quorum includes a full node. */

@@ -14,6 +14,11 @@ public interface MachineLoad {
         public int cpuPercent() {
           return 0;
         }
+
+        @Override
+        public double pollMaxWakeUpDelayMs() {
+          return 0;
+        }
       };
 
   /** Returns whether the JIT compiler is busy, so that the node runs new work slowly. */
@@ -21,4 +26,7 @@ public interface MachineLoad {
 
   /** Returns the recent utilization of the machine's cores by all processes, from 0 to 100. */
   int cpuPercent();
+
+  /** Returns the longest delay of a sleeping thread's wake-up since the last call. */
+  double pollMaxWakeUpDelayMs();
 }

@@ -29,6 +29,7 @@ import io.twofold.model.Status;
 import io.twofold.node.cold.ClusterColdTier;
 import io.twofold.node.expiry.ExpiryService;
 import io.twofold.node.imports.ImportService;
+import io.twofold.node.leadership.NodeWaits;
 import io.twofold.node.split.ShardSplitter;
 import io.twofold.objectstore.ObjectStore;
 import io.twofold.raft.RaftSettings;
@@ -464,6 +465,9 @@ public final class Node implements AutoCloseable {
   }
 
   private void watchMachine(MachineLoad load) {
+    topology
+        .getHealth()
+        .setWaitSource(new NodeWaits(load::pollMaxWakeUpDelayMs, replicaHost.getSyncLatency()));
     firstLoop.scheduleRepeating(
         MACHINE_POLL_INTERVAL_MS,
         () -> {

@@ -35,7 +35,6 @@ final class Leader implements RaftRole {
   private final ReadIndexQueue reads = new ReadIndexQueue();
   private final PeerSet peers;
   private final MembershipChange membership;
-  private final SlowDiskDetector slowDisk;
   private final long firstIndex;
   private final Runnable flushTask = this::flush;
 
@@ -53,7 +52,6 @@ final class Leader implements RaftRole {
     this.onStepDown = onStepDown;
     this.peers = new PeerSet(state, nodeId -> new Replicator(state, stateMachine, reads, nodeId));
     this.membership = new MembershipChange(state);
-    this.slowDisk = new SlowDiskDetector(state.timing);
     this.firstIndex = state.log.getLastIndex() + 1;
   }
 
@@ -73,16 +71,11 @@ final class Leader implements RaftRole {
     // A leader that still replays its log can hand over to a peer that does too.
     peers.onTick(phase == Phase.SERVING ? applier.getAppliedIndex() : 0);
     evictCache();
-    slowDisk.onTick(state.log.getLastIndex(), syncedIndex, peers.getQuorumMatchIndex(0));
     if (!state.getConfiguration().hasQuorum(peers::isReachable)) {
       state.counters.quorumLosses().increment();
       stepDown("a quorum of " + state.getConfiguration() + " is silent");
     } else if (successorNodeId != ReplicaState.NO_NODE) {
       continueTransfer();
-    } else if (slowDisk.isLocalDiskSlow()) {
-      if (handOverToBestVoter("the local disk is slower than the others")) {
-        state.counters.slowDiskTransfers().increment();
-      }
     } else if (phase == Phase.SERVING) {
       advanceMembership();
     }
@@ -257,7 +250,7 @@ final class Leader implements RaftRole {
 
   private void advanceMembership() {
     if (membership.requiresHandover()) {
-      handOverToBestVoter("this node is being removed");
+      handOverToBestVoter();
       return;
     }
     Configuration next = membership.findNextConfiguration(peers);
@@ -271,7 +264,7 @@ final class Leader implements RaftRole {
     peers.setMembers(membership.getMembers());
   }
 
-  private boolean handOverToBestVoter(String reason) {
+  private void handOverToBestVoter() {
     // The order of preference alternates among a node's shards, so its peers share the load.
     List<Integer> voters = state.getConfiguration().voters();
     Replicator successor =
@@ -280,10 +273,9 @@ final class Leader implements RaftRole {
                 .filter(voters::contains)
                 .toList());
     if (successor != null) {
-      state.logInfo("seeking a successor because " + reason);
+      state.logInfo("seeking a successor because this node is being removed");
       transferLeadership(successor.getNodeId());
     }
-    return successor != null;
   }
 
   private void continueTransfer() {

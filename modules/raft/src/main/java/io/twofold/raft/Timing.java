@@ -35,11 +35,6 @@ record Timing(
     return 2 * electionTicks;
   }
 
-  /** Returns for how long a leader's disk may trail those of a quorum before it hands over. */
-  int diskLagTicks() {
-    return electionTicks - 1;
-  }
-
   int toTicks(long durationMs) {
     return (int) Math.ceilDiv(durationMs, tickMs);
   }

@@ -14,6 +14,7 @@ import io.twofold.raft.log.LogDamagedException;
 import io.twofold.raft.log.LogRepair;
 import io.twofold.raft.log.Redundancy;
 import io.twofold.raft.log.SharedLog;
+import io.twofold.raft.log.SyncLatency;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
 import io.twofold.runtime.NodeRuntime;
@@ -210,6 +211,10 @@ public final class ReplicaHost implements AutoCloseable {
    */
   public boolean isShortOfSpace() {
     return log.hasReached(DiskLevel.FULL) || resources.isAwaitingSpace();
+  }
+
+  public SyncLatency getSyncLatency() {
+    return log.getSyncLatency();
   }
 
   /** Closes the log. The loops must have stopped. Closing the engine closes the databases. */

@@ -116,6 +116,9 @@ public enum Feature {
 
   // Leadership.
 
+  /** Nodes report their latency to each peer whose release has this version. */
+  LATENCY_REPORTS(8),
+
   // Storage.
 
   // The cold tier and the export.

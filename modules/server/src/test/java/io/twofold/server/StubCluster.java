@@ -208,7 +208,9 @@ final class StubCluster implements ClusterService, AutoCloseable {
                         null,
                         nodeWarnings,
                         false,
-                        maxClusterVersion))
+                        maxClusterVersion,
+                        1.5,
+                        false))
             .toList();
     return CompletableFuture.completedFuture(
         new ClusterStatus(

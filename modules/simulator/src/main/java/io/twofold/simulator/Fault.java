@@ -7,6 +7,8 @@ enum Fault {
   CRASH_DURING_DISK_OPERATION,
   CRASH_ALL,
   PAUSE,
+  /** A process is paused for a part of each period. */
+  SLOW_MACHINE,
   CLOCK_JUMP,
   ISOLATE,
   PARTITION,

@@ -146,6 +146,8 @@ final class FaultInjector {
                   ? List.copyOf(cluster.hosts())
                   : choices.pick(cluster.listReplicaSets()));
       case PAUSE -> pause(host.machine());
+      case SLOW_MACHINE ->
+          DutyCycle.start(world, host.machine(), choices.pick(40, 80), 110)::cancel;
       case CLOCK_JUMP -> jumpClock(host.machine());
       case ISOLATE -> network.isolate(host);
       case PARTITION -> network.partition();

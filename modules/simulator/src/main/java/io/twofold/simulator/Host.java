@@ -12,6 +12,7 @@ import io.twofold.objectstore.ObjectStore;
 import io.twofold.raft.log.SharedLog;
 import io.twofold.replication.external.LeaseHolder;
 import io.twofold.runtime.DiskFile;
+import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.simulation.SimulatedDisk;
 import io.twofold.simulation.SimulatedNode;
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One machine of a simulated cluster: a node with its log disk and its storage engine. */
 public final class Host implements MachineLoad {
+  private static final int WAKE_UP_PROBE_INTERVAL_MS = 25;
+
   /** Smaller than most records of the log. */
   private static final int DAMAGE_STRIDE = 16;
 
@@ -66,6 +69,7 @@ public final class Host implements MachineLoad {
 
   private boolean isCompiling;
   private int cpuPercent;
+  private long maxWakeUpDelayMs;
   private boolean isMisconfigured;
 
   Host(
@@ -163,6 +167,24 @@ public final class Host implements MachineLoad {
   @Override
   public int cpuPercent() {
     return cpuPercent;
+  }
+
+  @Override
+  public double pollMaxWakeUpDelayMs() {
+    long delayMs = maxWakeUpDelayMs;
+    maxWakeUpDelayMs = 0;
+    return (double) delayMs;
+  }
+
+  /** A simulated loop has no backlog, so only pauses delay its timers. */
+  private void probeWakeUps(EventLoop loop) {
+    long dueMs = loop.nowMs() + WAKE_UP_PROBE_INTERVAL_MS;
+    loop.schedule(
+        WAKE_UP_PROBE_INTERVAL_MS,
+        () -> {
+          maxWakeUpDelayMs = Math.max(maxWakeUpDelayMs, loop.nowMs() - dueMs);
+          probeWakeUps(loop);
+        });
   }
 
   public Image takeImage() {
@@ -340,6 +362,8 @@ public final class Host implements MachineLoad {
       node = Node.start(runtime, engine, leased, _ -> objectStore, clusterConfig, this);
       node.setTracer(new SimulatedTracer());
       leases.startRenewal(node);
+      EventLoop loop = runtime.loops().getFirst();
+      loop.execute(() -> probeWakeUps(loop));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -124,7 +124,7 @@ class PartialFailureTest {
   void nodeThatIsSlowOnlyAsALeaderRegainsItsLeadershipsWithABackoff() {
     int returnCount = 0;
     boolean wasLeader = true;
-    for (int elapsedMs = 0; elapsedMs < 40_000; elapsedMs += 250) {
+    for (int elapsedMs = 0; elapsedMs < 300_000; elapsedMs += 250) {
       boolean isLeader = listLeaders().contains("node-6");
       returnCount += isLeader && !wasLeader ? 1 : 0;
       wasLeader = isLeader;
@@ -139,7 +139,7 @@ class PartialFailureTest {
   void clusterIsSettledWhileANodeThatWasSlowTwiceBacksOff() {
     for (int episode = 0; episode < 2; episode++) {
       cluster.waitUntil(
-          "node 6 leads its shards", 15_000, () -> countDocumentLeaderships().getFirst() == 2);
+          "node 6 leads its shards", 140_000, () -> countDocumentLeaderships().getFirst() == 2);
       world.network().setSendDelayMs(6, 150);
       world.runFor(2 * RECOVERY_MS);
       world.network().setSendDelayMs(6, 0);
@@ -148,9 +148,9 @@ class PartialFailureTest {
 
     ClusterStatus status = cluster.hosts().get(GATEWAY).node().cluster().getStatus().join();
     assertThat(status.isSettled()).isTrue();
-    assertThat(status.nodes().get(6).warnings()).singleElement().asString().contains("after 30 s");
+    assertThat(status.nodes().get(6).warnings()).singleElement().asString().contains("for 240 s");
     assertThat(listLeaders()).doesNotContain("node-6");
-    world.runFor(30_000);
+    world.runFor(255_000);
     assertThat(countDocumentLeaderships()).containsExactly(2, 2, 2);
   }
 
@@ -213,7 +213,7 @@ class PartialFailureTest {
   }
 
   @Test
-  void saturatedLeaderKeepsTheShardsWhoseSnapshotsItSends() {
+  void slowLeaderKeepsTheShardsWhoseSnapshotsItSends() {
     world.getNode(8).crash(POWER_LOSS);
     cluster.hosts().get(8).eraseDisk();
     submitBacklog(300); // With fewer keys, a snapshot can be small enough to pass the filter below.
@@ -232,7 +232,7 @@ class PartialFailureTest {
     world.getNode(8).start();
     world.runFor(RECOVERY_MS);
 
-    setDocumentCpuPercents(100, 50, 50);
+    DutyCycle.start(world, world.getNode(6), 50, 100);
     world.runFor(4_000);
 
     assertThat(countDocumentLeaderships().getFirst()).isEqualTo(3);
@@ -391,21 +391,6 @@ class PartialFailureTest {
   }
 
   @Test
-  void saturatedNodeGivesAllButOneShardToItsLeastBusyPeerUntilItRecovers() {
-    setDocumentCpuPercents(90, 70, 50);
-    world.runFor(8_000);
-    assertThat(countDocumentLeaderships()).containsExactly(1, 2, 3);
-
-    setDocumentCpuPercents(78, 70, 60);
-    world.runFor(8_000);
-    assertThat(countDocumentLeaderships()).containsExactly(1, 2, 3);
-
-    setDocumentCpuPercents(65, 70, 60);
-    world.runFor(3_000);
-    assertThat(countDocumentLeaderships()).containsExactly(2, 2, 2);
-  }
-
-  @Test
   void overloadOfAllNodesAndABriefPeakOfOneStartNoElection() {
     long electionCount = world.getCounter("twofold.raft.elections");
     setDocumentCpuPercents(100, 96, 94);
@@ -425,32 +410,6 @@ class PartialFailureTest {
     world.getNode(6).start();
     world.runFor(8_000);
     assertThat(countDocumentLeaderships().getFirst()).isEqualTo(1);
-  }
-
-  @Test
-  void saturatedNodeShedsOneShardAtATime() {
-    setDocumentCpuPercents(80, 100, 60);
-    world.getNode(6).crash(POWER_LOSS);
-    int previousCount = 3;
-    world.runFor(500);
-    for (int step = 0; step < 6; step++) {
-      world.runFor(500);
-      int count = countDocumentLeaderships().get(1);
-      assertThat(previousCount - count).isBetween(0, 1);
-      previousCount = count;
-    }
-    assertThat(previousCount).isEqualTo(1);
-  }
-
-  @Test
-  void saturatedNodeGivesNoShardToAColdOne() {
-    cluster.hosts().get(7).setCompiling(true);
-    world.getNode(7).crash(POWER_LOSS);
-    setDocumentCpuPercents(100, 20, 100);
-    world.runFor(3_000);
-    world.getNode(7).start();
-    world.runFor(1_800);
-    assertThat(countDocumentLeaderships()).containsExactly(3, 0, 3);
   }
 
   private List<Integer> listDocumentRaftAddresses() {

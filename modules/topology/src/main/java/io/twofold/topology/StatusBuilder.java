@@ -18,6 +18,7 @@ import io.twofold.topology.health.CommitProbe;
 import io.twofold.topology.health.DatabaseReports;
 import io.twofold.topology.health.ExpiryProgress;
 import io.twofold.topology.health.Heartbeat;
+import io.twofold.topology.health.LatencyMonitor;
 import io.twofold.topology.health.LeaderDirectory;
 import io.twofold.topology.health.LeaderEligibility;
 import io.twofold.topology.health.PeerDirectory;
@@ -58,6 +59,7 @@ public final class StatusBuilder {
   private final ClusterMetadata metadata;
   private final PeerDirectory peers;
   private final LeaderDirectory leaders;
+  private final LatencyMonitor latency;
   private final NodeIdentity identity;
   private final Map<Integer, String> namesById = new HashMap<>();
   private final Map<ShardId, List<String>> warningsByShard = new HashMap<>();
@@ -68,10 +70,12 @@ public final class StatusBuilder {
       ClusterMetadata metadata,
       PeerDirectory peers,
       LeaderDirectory leaders,
+      LatencyMonitor latency,
       NodeIdentity identity) {
     this.metadata = metadata;
     this.peers = peers;
     this.leaders = leaders;
+    this.latency = latency;
     this.identity = identity;
     metadata.members().forEach(member -> namesById.put(member.id(), member.node().name()));
     for (Member member : metadata.members()) {
@@ -308,7 +312,9 @@ public final class StatusBuilder {
         identity.findRelease(node.id()),
         warnings,
         peers.isFull(node.id()),
-        identity.getMaxClusterVersion(node.id()));
+        identity.getMaxClusterVersion(node.id()),
+        latency.getLatencyMs(node.id()),
+        latency.isSlow(node.id()));
   }
 
   private void addWarning(Member reporter, Heartbeat.Warning warning) {

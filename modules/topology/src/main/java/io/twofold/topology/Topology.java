@@ -123,6 +123,7 @@ public final class Topology {
             foundingMap,
             peers,
             this::getMetadata,
+            identity::getMaxClusterVersion,
             this::queueHeartbeat);
     bootstrap = new ReplicaBootstrap(runtime, config, identity, peers, cache);
     maintenance =
@@ -337,7 +338,7 @@ public final class Topology {
   }
 
   private StatusBuilder createStatusBuilder() {
-    return new StatusBuilder(getMetadata(), peers, directory, identity);
+    return new StatusBuilder(getMetadata(), peers, directory, health.getLatency(), identity);
   }
 
   private Heartbeat createHeartbeat(long incarnation) {
@@ -429,13 +430,11 @@ public final class Topology {
         setAddress(member.node());
         peers.addNode(member.id());
       }
-      health
-          .getLinks()
-          .setMembers(
-              getMetadata().members().stream()
-                  .filter(member -> member.state() != NodeState.REMOVED)
-                  .map(Member::node)
-                  .toList());
+      health.setMembers(
+          getMetadata().members().stream()
+              .filter(member -> member.state() != NodeState.REMOVED)
+              .map(Member::node)
+              .toList());
       getMetadata().placement().keySet().forEach(directory::addShard);
       runtime.setRevokedCertificates(getMetadata().listRemovedNodeNames());
       listener.onMetadata(getMetadata(), cache.isCurrent());

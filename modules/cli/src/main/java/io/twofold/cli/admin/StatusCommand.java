@@ -137,13 +137,15 @@ public final class StatusCommand implements Callable<Integer> {
             "GRPC",
             "HTTP",
             "REPLICAS",
-            "LEADS");
+            "LEADS",
+            "LATENCY");
     for (ClusterStatus.NodeStatus node : status.nodes()) {
       text.addRow(
           node.name(),
           node.id(),
           (node.reachable() ? "up" : "UNREACHABLE")
               + (node.full() ? ", FULL" : "")
+              + (node.slow() ? ", SLOW" : "")
               + (node.state() == NodeState.ACTIVE ? "" : ", " + node.state().getLabel()),
           node.version(),
           node.roles().stream().map(Role::getLabel).collect(Collectors.joining(",")),
@@ -152,7 +154,8 @@ public final class StatusCommand implements Callable<Integer> {
           node.grpcPort(),
           node.httpPort(),
           status.shards().stream().filter(shard -> shard.replicas().contains(node.name())).count(),
-          status.shards().stream().filter(shard -> node.name().equals(shard.leader())).count());
+          status.shards().stream().filter(shard -> node.name().equals(shard.leader())).count(),
+          String.format(Locale.ROOT, "%.1f ms", node.commitLatencyMs()));
     }
     List<String> lines = new ArrayList<>(List.of(text.format(), ""));
     lines.add("cluster version: " + status.clusterVersion());

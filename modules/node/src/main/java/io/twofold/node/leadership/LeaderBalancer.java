@@ -1,6 +1,7 @@
 package io.twofold.node.leadership;
 
 import io.twofold.topology.health.LeaderEligibility;
+import io.twofold.topology.health.SlownessDetector;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -11,21 +12,22 @@ import java.util.Optional;
  * @param voters in the order in which they should lead, {@code leader} included
  */
 record LeaderBalancer(Voter leader, List<Voter> voters) {
-  /** A leader at this utilization gives shards to a voter whose own is lower by the margin. */
+  /** A machine at this utilization has no capacity for the shards of a slow leader. */
   static final int SATURATED_CPU_PERCENT = 89;
-
-  private static final int SHEDDING_MARGIN_PERCENT = 8;
 
   /** No shard returns to a node at this utilization from one whose own is lower by the margin. */
   private static final int BUSY_CPU_PERCENT = 76;
 
   private static final int RETURN_MARGIN_PERCENT = 3;
 
+  /** {@code latencyMs} is the measured one of the leader, and the expected one of another voter. */
   record Voter(
       int nodeId,
       int zoneRank,
       LeaderEligibility eligibility,
       boolean isCaughtUp,
+      boolean isSlow,
+      double latencyMs,
       int cpuPercent,
       int leadershipCount) {}
 
@@ -33,7 +35,9 @@ record LeaderBalancer(Voter leader, List<Voter> voters) {
   List<Voter> listSuccessors() {
     return voters.stream()
         .filter(voter -> voter.nodeId != leader.nodeId && voter.eligibility.canLead())
-        .sorted(Comparator.comparing(voter -> !voter.eligibility.acceptsReturn()))
+        .sorted(
+            Comparator.comparingDouble((Voter voter) -> voter.isSlow ? voter.latencyMs : -1)
+                .thenComparing(voter -> !voter.eligibility.acceptsReturn()))
         .toList();
   }
 
@@ -52,19 +56,26 @@ record LeaderBalancer(Voter leader, List<Voter> voters) {
   }
 
   /**
-   * Returns a voter that relieves a machine which is slow, cold or shared with other work. An
-   * overload of the whole cluster saturates every voter, and so moves nothing. No shard leaves its
-   * leader zone (Z1).
+   * Returns the best successor that is ready and would be much faster than a slow leader (R251).
+   *
+   * @param isStalled whether the leader is worse than a saturated or cold successor would be
+   * @param zoneRoundTripMs what a leader outside the present leader zone adds to a commit (Z1)
    */
-  Optional<Voter> findLessBusyVoter() {
-    if (leader.cpuPercent < SATURATED_CPU_PERCENT || leader.leadershipCount <= 1) {
-      return Optional.empty();
-    }
-    return voters.stream()
-        .filter(voter -> voter.isCaughtUp && voter.eligibility == LeaderEligibility.ELIGIBLE)
-        .filter(voter -> voter.zoneRank <= leader.zoneRank)
-        .filter(voter -> voter.cpuPercent <= leader.cpuPercent - SHEDDING_MARGIN_PERCENT)
-        .min(Comparator.comparingInt(Voter::cpuPercent));
+  Optional<Voter> findFasterVoter(boolean isStalled, long zoneRoundTripMs) {
+    return listSuccessors().stream()
+        .filter(voter -> leader.isSlow && voter.isCaughtUp)
+        .filter(voter -> isStalled || voter.cpuPercent < SATURATED_CPU_PERCENT)
+        .filter(voter -> isStalled || voter.eligibility != LeaderEligibility.COLD)
+        .filter(voter -> isFaster(voter, zoneRoundTripMs))
+        .findFirst();
+  }
+
+  /** Between two slow nodes, whose latencies vary widely, a shard needs a larger gain to move. */
+  private boolean isFaster(Voter voter, long zoneRoundTripMs) {
+    double latencyMs = voter.latencyMs + (voter.zoneRank > leader.zoneRank ? zoneRoundTripMs : 0);
+    return voter.isSlow
+        ? SlownessDetector.isMuchSlower(leader.latencyMs, latencyMs)
+        : SlownessDetector.isStillSlower(leader.latencyMs, latencyMs);
   }
 
   /** A busy node that leads nothing gets a shard, or it would never compile a leader's code. */

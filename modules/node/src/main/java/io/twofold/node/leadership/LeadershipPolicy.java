@@ -5,6 +5,7 @@ import io.twofold.node.leadership.LeaderBalancer.Voter;
 import io.twofold.raft.RaftGroup;
 import io.twofold.raft.RaftStatus;
 import io.twofold.runtime.EventLoop;
+import io.twofold.topology.health.LatencyMonitor;
 import io.twofold.topology.health.NodeHealth;
 import io.twofold.topology.metadata.ClusterMetadata;
 import java.util.List;
@@ -31,14 +32,19 @@ public final class LeadershipPolicy {
   /** For this long after its start a leader is no warmer than the preferred one. */
   private static final int START_UP_MS = 15_000;
 
-  /** A node sheds one shard in this time, in which the utilizations show the previous move. */
-  private static final int SHEDDING_INTERVAL_MS = 800;
+  /** A slow node sheds a shard at least this often, and its peers' latencies show each move. */
+  private static final int MAX_SHEDDING_INTERVAL_MS = 1_000;
 
-  private static final int SHEDDING_DELAY_MS = 700;
+  /** Above this latency of the machine, the interval shrinks in proportion. */
+  private static final double MILD_LATENCY_MS = 10;
+
+  /** From this latency of the machine, all shards leave at once. */
+  private static final double STALLED_LATENCY_MS = 200;
 
   private final ShardId shard;
   private final EventLoop loop;
   private final NodeHealth health;
+  private final LatencyMonitor latency;
   private final RaftGroup raft;
   private final AtomicLong nextSheddingMs;
   private final CampaignPolicy campaignPolicy;
@@ -49,7 +55,6 @@ public final class LeadershipPolicy {
   private boolean hasRoleMoves;
   private int returnNodeId;
   private long returnProgressMs;
-  private long saturatedMs;
 
   /** All replicas of a node share {@code nextSheddingMs}. */
   public LeadershipPolicy(
@@ -57,6 +62,7 @@ public final class LeadershipPolicy {
     this.shard = shard;
     this.loop = loop;
     this.health = health;
+    this.latency = health.getLatency();
     this.raft = raft;
     this.nextSheddingMs = nextSheddingMs;
     this.campaignPolicy = new CampaignPolicy(shard, loop, health, raft);
@@ -76,14 +82,21 @@ public final class LeadershipPolicy {
     campaignPolicy.poll(status.leaderNodeId(), sortByPreference(status.voters()), isStartingUp());
     if (status.leaderNodeId() != loop.nodeId()) {
       returnProgressMs = 0;
-      saturatedMs = 0;
     } else if (health.declinesLeadership()) {
       tryHandOver(status);
-    } else if (!isMoving && !status.isTransferring()) {
+    } else if (isStalled() || !(isMoving || status.isTransferring())) {
       LeaderBalancer balancer = createBalancer(status);
       returnLeadership(balancer);
       shedLeadership(balancer);
     }
+  }
+
+  /** Returns whether this replica is the follower that would get the shard from its leader. */
+  public boolean isSuccessor(RaftStatus status) {
+    return status.leaderNodeId() != loop.nodeId()
+        && createBalancer(status).listSuccessors().stream()
+            .limit(1)
+            .anyMatch(voter -> voter.nodeId() == loop.nodeId());
   }
 
   /** Starts a handover if a voter is ready. Returns false if none is needed or none can succeed. */
@@ -124,24 +137,27 @@ public final class LeadershipPolicy {
   }
 
   private void shedLeadership(LeaderBalancer balancer) {
-    Voter target = balancer.findLessBusyVoter().orElse(null);
-    if (target == null || shard.equals(ShardId.METADATA)) {
-      saturatedMs = Math.max(0, saturatedMs - POLL_INTERVAL_MS);
-      return;
-    }
-    saturatedMs = Math.min(saturatedMs + POLL_INTERVAL_MS, SHEDDING_DELAY_MS);
+    balancer
+        .findFasterVoter(isStalled(), health.getLinks().getMaxBaselineMs())
+        .filter(_ -> isStalled() || tryStartSheddingInterval())
+        .ifPresent(target -> raft.transferLeadership(target.nodeId()));
+  }
+
+  private boolean tryStartSheddingInterval() {
+    double severity = Math.max(1, latency.getMachineLatencyMs() / MILD_LATENCY_MS);
     long allowedMs = nextSheddingMs.get();
-    if (saturatedMs >= SHEDDING_DELAY_MS
-        && loop.nowMs() >= allowedMs
-        && nextSheddingMs.compareAndSet(allowedMs, loop.nowMs() + SHEDDING_INTERVAL_MS)) {
-      saturatedMs = 0;
-      raft.transferLeadership(target.nodeId());
-    }
+    return loop.nowMs() >= allowedMs
+        && nextSheddingMs.compareAndSet(
+            allowedMs, loop.nowMs() + (long) (MAX_SHEDDING_INTERVAL_MS / severity));
+  }
+
+  private boolean isStalled() {
+    return latency.isSlow(loop.nodeId()) && latency.getMachineLatencyMs() >= STALLED_LATENCY_MS;
   }
 
   private LeaderBalancer createBalancer(RaftStatus status) {
     return new LeaderBalancer(
-        describeVoter(loop.nodeId(), status),
+        describeVoter(status.leaderNodeId(), status),
         sortByPreference(status.voters()).stream()
             .map(nodeId -> describeVoter(nodeId, status))
             .toList());
@@ -153,6 +169,10 @@ public final class LeadershipPolicy {
         zoneRanks.getOrDefault(nodeId, Integer.MAX_VALUE),
         health.getEligibility(nodeId),
         status.caughtUpNodeIds().contains(nodeId),
+        latency.isSlow(nodeId),
+        nodeId == status.leaderNodeId()
+            ? latency.getLatencyMs(nodeId)
+            : latency.getExpectedLatencyMs(nodeId),
         health.getCpuPercent(nodeId),
         health.countLeaderships(nodeId));
   }

@@ -38,6 +38,7 @@ final class LogWriter {
   private final SpaceManager space;
   private final Counter syncCounter;
   private final Counter byteCounter;
+  private final SyncLatency syncLatency;
 
   private final Supplier<Redundancy> redundancy;
 
@@ -74,6 +75,7 @@ final class LogWriter {
     this.space = space;
     this.syncCounter = runtime.meters().counter("twofold.log.syncs");
     this.byteCounter = runtime.meters().counter("twofold.log.written.bytes");
+    this.syncLatency = new SyncLatency(runtime.loops().getFirst()::readClockMs);
     this.redundancy = redundancy;
     this.logId = log.logId();
     this.runId = runId;
@@ -114,6 +116,10 @@ final class LogWriter {
     return awaitingSpace || space.hasReached(level);
   }
 
+  SyncLatency getSyncLatency() {
+    return syncLatency;
+  }
+
   long getUnsyncedBytes() {
     return unsyncedBytes.get();
   }
@@ -129,10 +135,13 @@ final class LogWriter {
 
   private void scheduleWrite() {
     if (writeScheduled.compareAndSet(false, true)) {
+      syncLatency.onStepQueued();
       worker.execute(
           () -> {
+            syncLatency.onStepStarted();
             writeScheduled.set(false);
             runStep(false);
+            syncLatency.onStepEnded();
           });
     }
   }

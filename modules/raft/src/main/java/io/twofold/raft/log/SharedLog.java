@@ -198,6 +198,10 @@ public final class SharedLog implements AutoCloseable {
     return writer.hasReached(level);
   }
 
+  public SyncLatency getSyncLatency() {
+    return writer.getSyncLatency();
+  }
+
   public long getSizeBytes() {
     return space.getLogSize();
   }

@@ -88,7 +88,9 @@ final class StatusFilter {
         node.version(),
         omitTexts(node.warnings()),
         node.full(),
-        node.maxClusterVersion());
+        node.maxClusterVersion(),
+        node.commitLatencyMs(),
+        node.slow());
   }
 
   private static DatabaseState filterDatabase(DatabaseState database) {

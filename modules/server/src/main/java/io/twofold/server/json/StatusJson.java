@@ -166,6 +166,8 @@ public final class StatusJson {
           JsonOutput.writeStringsField(json, "warnings", node.warnings());
           json.writeBooleanField("full", node.full());
           json.writeNumberField("max_cluster_version", node.maxClusterVersion());
+          json.writeNumberField("commit_latency_ms", node.commitLatencyMs());
+          json.writeBooleanField("slow", node.slow());
         });
   }
 }

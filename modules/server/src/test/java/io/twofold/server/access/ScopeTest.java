@@ -143,7 +143,9 @@ class ScopeTest {
                     null,
                     warnings,
                     false,
-                    7)),
+                    7,
+                    1.5,
+                    false)),
             List.of(
                 new ShardStatus(
                     ShardId.METADATA, "n", List.of("n"), List.of(), warnings, database)),

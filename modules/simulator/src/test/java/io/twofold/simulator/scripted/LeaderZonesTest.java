@@ -7,6 +7,7 @@ import io.twofold.model.ClusterChange;
 import io.twofold.model.Reply;
 import io.twofold.model.Role;
 import io.twofold.simulation.CrashMode;
+import io.twofold.simulator.DutyCycle;
 import io.twofold.simulator.Host;
 import io.twofold.simulator.NodeLayout;
 import io.twofold.snapshot.cut.DriverRequest;
@@ -100,10 +101,10 @@ class LeaderZonesTest extends ScriptedCluster {
   }
 
   @Test
-  void saturatedLeaderShedsNothingToAnotherZone() {
+  void slowLeaderShedsNothingToAnotherZoneWhileARoundTripCostsMore() {
     startWithLeaderZones("zone-0");
 
-    listHosts(0).forEach(host -> host.setCpuPercent(100));
+    listHosts(0).forEach(host -> DutyCycle.start(world, host.machine(), 50, 100));
     world.runFor(5_000);
 
     assertThat(listLeaderZones()).containsOnly(0);

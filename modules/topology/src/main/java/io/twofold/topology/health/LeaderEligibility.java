@@ -4,7 +4,7 @@ package io.twofold.topology.health;
 public enum LeaderEligibility {
   /** It is unreachable, impaired, stopping, short of disk space or cut off from its database. */
   INELIGIBLE,
-  /** Its links were slow when it last led, so it leads only if no other node can. */
+  /** It is slow, or was when it last led, so it leads only if no other node would do better. */
   BACKING_OFF,
   /** Its JIT compiler is busy, and has not yet seen a leader's code. */
   COLD,

@@ -13,13 +13,9 @@ final class Link {
 
   private static final int IMPAIRED_AFTER_INTERVALS = 3;
 
-  /**
-   * A delay within this multiple of an end's round trip to itself is load. It must last much longer
-   * to count, since the backlog of a saturated cluster gathers at one node after another.
-   */
+  /** A delay within this multiple of an end's queue or pause is that node's, and not the link's. */
   private static final int QUEUE_FACTOR = 3;
 
-  private static final int OVERLOADED_AFTER_INTERVALS = 50;
   private static final int REPORT_LIFETIME_INTERVALS = 5;
   private static final int CUT_AFTER_INTERVALS = 15;
   private static final int SILENT_AFTER_INTERVALS = 4;
@@ -40,7 +36,6 @@ final class Link {
   private long peakRoundTripMs;
   private long overloadMs;
   private long overloadedIntervalCount;
-  private long slowIntervalCount;
 
   /** The consecutive slow intervals that the queues of neither end explain. */
   private long faultyIntervalCount;
@@ -72,7 +67,6 @@ final class Link {
     intervalsSinceReport++;
     peakRoundTripMs = peakRoundTripMs * PEAK_RETENTION_PERCENT / 100;
     intervalsSinceEcho++;
-    slowIntervalCount = getDelayMs() > maxRoundTripMs ? slowIntervalCount + 1 : 0;
     LinkReport recent = findReport();
     long queueMs = Math.max(ownRoundTripMs, recent == null ? 0 : recent.ownRoundTripMs());
     // A peer that has stopped answering has a backlog at any bandwidth.
@@ -80,7 +74,7 @@ final class Link {
         !isSilent() && overloadMs > Math.max(maxRoundTripMs, QUEUE_FACTOR * queueMs);
     overloadedIntervalCount = hasOverload ? overloadedIntervalCount + 1 : 0;
     faultyIntervalCount =
-        slowIntervalCount > 0 && getDelayMs() > QUEUE_FACTOR * queueMs
+        getDelayMs() > Math.max(maxRoundTripMs, QUEUE_FACTOR * queueMs)
             ? faultyIntervalCount + 1
             : 0;
   }
@@ -135,8 +129,7 @@ final class Link {
 
   /** Returns whether the link has been slow or silent for longer than a pause of either end. */
   boolean isImpaired() {
-    return faultyIntervalCount >= IMPAIRED_AFTER_INTERVALS
-        || slowIntervalCount >= OVERLOADED_AFTER_INTERVALS;
+    return faultyIntervalCount >= IMPAIRED_AFTER_INTERVALS;
   }
 
   /** Returns whether no round trip has completed for longer than overload explains. */

@@ -64,7 +64,7 @@ public final class LinkMonitor {
   private final BackloggedLinks backlogs = new BackloggedLinks();
   private final AtomicLong intervalCount = new AtomicLong();
   private volatile Set<Integer> impairedNodeIds = Set.of();
-  private boolean isSlow;
+  private long slowRoundTripMs;
   private volatile long maxBaselineMs;
   private volatile boolean isCutOff;
 
@@ -81,9 +81,17 @@ public final class LinkMonitor {
     return impairedNodeIds.contains(nodeId);
   }
 
-  /** Returns whether the local node is impaired although no link to an unimpaired one is silent. */
-  boolean isSlow() {
-    return isSlow;
+  /**
+   * Returns the round trip of the local node's links if it is impaired although no link to an
+   * unimpaired node is silent, or else 0.
+   */
+  long getSlowRoundTripMs() {
+    return slowRoundTripMs;
+  }
+
+  /** Returns the round trip of the local node to itself. */
+  long getOwnRoundTripMs() {
+    return ownLink.getDelayMs();
   }
 
   /** Returns whether a node has been unimpaired for long enough to take more load. Thread-safe. */
@@ -128,7 +136,7 @@ public final class LinkMonitor {
     return links.containsKey(nodeId);
   }
 
-  public void setMembers(List<NodeConfig> members) {
+  void setMembers(List<NodeConfig> members) {
     nodes.clear();
     members.forEach(node -> nodes.put(node.id(), node));
     links.keySet().retainAll(nodes.keySet());
@@ -137,13 +145,14 @@ public final class LinkMonitor {
     links.remove(loop.nodeId());
   }
 
-  public void onHeartbeatInterval() {
+  /** {@code pauseMs} is the longest recent pause of the local node. */
+  void onHeartbeatInterval(long pauseMs) {
     intervalCount.incrementAndGet();
     long medianRoundTripMs =
         computeMedian(links.values().stream().map(Link::getRoundTripMs).toList());
     long maxRoundTripMs = computeMaxRoundTripMs(medianRoundTripMs);
     ownLink.onInterval(maxRoundTripMs, 0);
-    long ownRoundTripMs = ownLink.getDelayMs();
+    long ownRoundTripMs = Math.max(ownLink.getDelayMs(), pauseMs);
     links.forEach((nodeId, link) -> link.setOverloadMs(loop.getLinkOverloadMs(nodeId)));
     Map<String, Long> baselinesMs = computeBaselinesMs();
     maxBaselineMs = baselinesMs.values().stream().reduce(0L, Math::max);
@@ -176,7 +185,8 @@ public final class LinkMonitor {
                 link.createReport(loop.nowMs(), medianRoundTripMs, ownRoundTripMs, ownPeers)));
     relayRoutes.selectRelays(loop.nodeId(), nodes.values(), links);
     publishVerdict(findImpairedNodes(collectImpairedLinks(ownPeers)), ownPeers.impairedIds());
-    isSlow = isImpaired(loop.nodeId()) && impairedNodeIds.containsAll(ownPeers.silentIds());
+    boolean isSlow = isImpaired(loop.nodeId()) && impairedNodeIds.containsAll(ownPeers.silentIds());
+    slowRoundTripMs = isSlow ? Math.max(medianRoundTripMs, MIN_SLOW_ROUND_TRIP_MS) : 0;
   }
 
   /** Returns the shortest round trip to any node of each zone, which its distance explains. */

@@ -12,7 +12,8 @@ import java.util.List;
  * @param echoedSendTimeMs the {@code sendTimeMs} of the receiver's last report
  * @param echoDelayMs how long ago that report arrived
  * @param medianRoundTripMs over the sender's links
- * @param ownRoundTripMs from the sender to itself, through its queues but not the network
+ * @param ownRoundTripMs from the sender to itself, through its queues but not the network, or its
+ *     last pause if that was longer
  */
 record LinkReport(
     long sendTimeMs,

@@ -6,6 +6,7 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Settings;
+import io.twofold.topology.NodeConfig;
 import io.twofold.topology.metadata.ClusterMetadata;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ public final class NodeHealth {
   private final PeerDirectory peers;
   private final LinkMonitor links;
   private final NodeWatchdog watchdog;
+  private final LatencyMonitor latency;
   private final Runnable onChanged;
   private final Set<CommitProbe> localLeaderships = new LinkedHashSet<>();
   private final Map<ShardId, Heartbeat.Warning> localWarnings = new ConcurrentSkipListMap<>();
@@ -32,6 +35,7 @@ public final class NodeHealth {
   private final DatabaseReports databaseReports;
   private final DatabaseReachability databaseReachability;
   private final LeaderBackoff backoff = new LeaderBackoff();
+  private LatencyMonitor.@Nullable WaitSource waitSource;
   private boolean isStopping;
   private boolean isWarmingUp;
   private int cpuPercent;
@@ -52,11 +56,13 @@ public final class NodeHealth {
       ShardMap foundingMap,
       PeerDirectory peers,
       Supplier<ClusterMetadata> metadata,
+      IntUnaryOperator maxClusterVersions,
       Runnable onChanged) {
     this.loop = runtime.loops().getFirst();
     this.peers = peers;
     this.links = runtime.getLinks();
     this.watchdog = new NodeWatchdog(runtime);
+    this.latency = new LatencyMonitor(loop, runtime.meters(), peers, links, maxClusterVersions);
     this.onChanged = onChanged;
     this.databaseReports = new DatabaseReports(runtime.meters(), () -> loop.execute(onChanged));
     this.databaseReachability =
@@ -91,6 +97,21 @@ public final class NodeHealth {
 
   public LinkMonitor getLinks() {
     return links;
+  }
+
+  public LatencyMonitor getLatency() {
+    return latency;
+  }
+
+  /** Called on the first loop. */
+  public void setWaitSource(LatencyMonitor.WaitSource source) {
+    waitSource = source;
+  }
+
+  /** Sets the nodes that have not been removed. Called on the first loop. */
+  public void setMembers(List<NodeConfig> members) {
+    links.setMembers(members);
+    latency.setMembers(members);
   }
 
   /** Returns what a node reports, unless it is unreachable or its peers find it impaired. */
@@ -203,8 +224,11 @@ public final class NodeHealth {
   public void onHeartbeatInterval() {
     localLeaderships.forEach(CommitProbe::onHeartbeatInterval);
     watchdog.onHeartbeatInterval();
-    links.onHeartbeatInterval();
-    backoff.onInterval(links.isSlow(), localLeaderships.size(), loop.nowMs());
+    links.onHeartbeatInterval(latency.getRecentPauseMs());
+    if (waitSource != null) {
+      latency.onHeartbeatInterval(waitSource, backoff.isDelaying());
+    }
+    backoff.onInterval(latency.isSlow(loop.nodeId()), localLeaderships.size(), loop.nowMs());
     databaseReachability.onHeartbeatInterval(loop.nowMs(), databaseReports.listReports());
   }
 
@@ -217,7 +241,7 @@ public final class NodeHealth {
     if (isShortOfSpace) {
       warnings.add("its disk is full: delete or drop data, or add space");
     }
-    if (backoff.isActive(loop.nowMs())) {
+    if (backoff.isDelaying()) {
       warnings.add(backoff.describeDelay());
     }
     warnings.addAll(otherWarnings);
@@ -243,7 +267,7 @@ public final class NodeHealth {
     if (isStopping || declinesLeadership()) {
       return LeaderEligibility.INELIGIBLE;
     }
-    if (backoff.isActive(loop.nowMs())) {
+    if (backoff.isActive() || latency.isSlow(loop.nodeId())) {
       return LeaderEligibility.BACKING_OFF;
     }
     return isWarmingUp && localLeaderships.isEmpty()

@@ -10,8 +10,8 @@ class LinkTest {
   private static final int ROUND_TRIP_MS = 90;
 
   @ParameterizedTest
-  @CsvSource({"0, 0, 3", "20, 20, 3", "60, 0, 50", "0, 60, 50"})
-  void delayThatTheQueuesOfAnEndExplainMustLastLonger(
+  @CsvSource({"0, 0, 3", "20, 20, 3", "60, 0, 100", "0, 60, 100"})
+  void delayThatTheQueuesOfAnEndExplainImpairsNoLink(
       int localQueueMs, int peerQueueMs, int expectedIntervalCount) {
     Link link = new Link(0);
     int intervalCount = 0;

@@ -1,0 +1,157 @@
+package io.twofold.topology.health;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.twofold.replication.Endpoint;
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Feature;
+import io.twofold.runtime.UrgentHandler;
+import io.twofold.topology.NodeConfig;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exchanges the nodes' latencies, and compares this node's with those of the nodes that share a
+ * role with it. Runs on the first loop; the public queries are thread-safe.
+ */
+public final class LatencyMonitor {
+  /** The waits that a node measures outside its event loops. Polled once in each interval. */
+  public interface WaitSource {
+    /** Returns the longest delay of a thread's wake-up since the last call. */
+    double pollMaxWakeUpDelayMs();
+
+    /** Returns the longest time from a write to the log until its sync, since the last call. */
+    long pollMaxSyncMs();
+
+    /** Returns the age of the oldest write to the log that is not synced yet, or 0. */
+    long measurePendingSyncMs();
+  }
+
+  private static final int ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 17;
+  private static final int REPORT_LIFETIME_INTERVALS = 20;
+
+  /** Assumed of a release that reports nothing, so that only a severely slow node yields to it. */
+  private static final double UNREPORTED_LATENCY_MS = 50;
+
+  private record ReceivedReport(LatencyReport report, long interval) {}
+
+  private final EventLoop loop;
+  private final PeerDirectory peers;
+  private final LinkMonitor links;
+  private final IntUnaryOperator maxClusterVersions;
+  private final SlownessDetector detector = new SlownessDetector();
+  private final Map<Integer, ReceivedReport> reports = new ConcurrentHashMap<>();
+  private final AtomicLong intervalCount = new AtomicLong();
+  private List<NodeConfig> members = List.of();
+  private volatile double machineLatencyMs;
+
+  /** {@code maxClusterVersions} maps a node's id to the highest cluster version of its release. */
+  LatencyMonitor(
+      EventLoop loop,
+      MeterRegistry meters,
+      PeerDirectory peers,
+      LinkMonitor links,
+      IntUnaryOperator maxClusterVersions) {
+    this.loop = loop;
+    this.peers = peers;
+    this.links = links;
+    this.maxClusterVersions = maxClusterVersions;
+    loop.register(
+        ADDRESS,
+        new UrgentHandler(
+            (senderNodeId, reader) -> onReport(senderNodeId, LatencyReport.decode(reader))));
+    Gauge.builder("twofold.node.commit.latency.seconds", () -> getLatencyMs(loop.nodeId()) / 1e3)
+        .description("How long this node's work waits for threads, the log's sync and queues")
+        .register(meters);
+    Gauge.builder("twofold.node.slow", () -> isSlow(loop.nodeId()) ? 1 : 0)
+        .description("1 while this node's work waits much longer than that of its peers")
+        .register(meters);
+  }
+
+  public boolean isSlow(int nodeId) {
+    LatencyReport report = findReport(nodeId);
+    return report != null && report.isSlow();
+  }
+
+  /** Returns the latency that a node reports, or 0 if it reports none. */
+  public double getLatencyMs(int nodeId) {
+    LatencyReport report = findReport(nodeId);
+    return report == null ? 0 : report.getLatencyMs();
+  }
+
+  /** See {@link LatencyReport#expectedLatencyUs}. */
+  public double getExpectedLatencyMs(int nodeId) {
+    LatencyReport report = findReport(nodeId);
+    return report == null ? UNREPORTED_LATENCY_MS : report.expectedLatencyUs() / 1_000.0;
+  }
+
+  /** Returns the part of this node's latency that does not fall when it leads fewer shards. */
+  public double getMachineLatencyMs() {
+    return machineLatencyMs;
+  }
+
+  long getRecentPauseMs() {
+    return detector.getRecentPauseMs();
+  }
+
+  void setMembers(List<NodeConfig> members) {
+    this.members = members;
+  }
+
+  void onHeartbeatInterval(WaitSource source, boolean isBackingOff) {
+    intervalCount.incrementAndGet();
+    detector.onInterval(
+        new SlownessDetector.Waits(
+            source.pollMaxWakeUpDelayMs(),
+            source.pollMaxSyncMs(),
+            source.measurePendingSyncMs(),
+            links.getOwnRoundTripMs(),
+            links.getSlowRoundTripMs()),
+        computeReferenceMs(),
+        isBackingOff);
+    machineLatencyMs = detector.getMachineLatencyMs();
+    LatencyReport report = detector.createReport();
+    onReport(loop.nodeId(), report);
+    for (NodeConfig member : members) {
+      // The receiver's release is the gate, so that the policy works before a finalization.
+      if (member.id() != loop.nodeId()
+          && Feature.LATENCY_REPORTS.isEnabledAt(maxClusterVersions.applyAsInt(member.id()))) {
+        loop.send(member.id(), ADDRESS, report);
+      }
+    }
+  }
+
+  /** Returns the lower median of the reachable peers that share a role, or infinity of none. */
+  private double computeReferenceMs() {
+    double[] latenciesMs =
+        members.stream()
+            .filter(member -> member.id() == loop.nodeId())
+            .flatMap(
+                self ->
+                    members.stream()
+                        .filter(member -> !Collections.disjoint(member.roles(), self.roles())))
+            .filter(member -> member.id() != loop.nodeId() && peers.isReachable(member.id()))
+            .mapToDouble(member -> getExpectedLatencyMs(member.id()))
+            .sorted()
+            .toArray();
+    return latenciesMs.length == 0
+        ? Double.POSITIVE_INFINITY
+        : latenciesMs[(latenciesMs.length - 1) / 2];
+  }
+
+  private void onReport(int senderNodeId, LatencyReport report) {
+    reports.put(senderNodeId, new ReceivedReport(report, intervalCount.get()));
+  }
+
+  private @Nullable LatencyReport findReport(int nodeId) {
+    ReceivedReport received = reports.get(nodeId);
+    return received != null && intervalCount.get() - received.interval < REPORT_LIFETIME_INTERVALS
+        ? received.report
+        : null;
+  }
+}

@@ -1,0 +1,107 @@
+package io.twofold.topology.health;
+
+/**
+ * Turns one node's waits into its latency, and decides whether that makes the node slow (R250). It
+ * reads no clock.
+ */
+public final class SlownessDetector {
+  /** A node is slow above this multiple of its peers' latency, plus the margin. */
+  private static final double SLOW_FACTOR = 2;
+
+  private static final double SLOW_MARGIN_MS = 8;
+
+  /** It stays slow until it is below this multiple, plus half of the margin. */
+  private static final double RECOVERY_FACTOR = 1.5;
+
+  /** A write that is pending at the end of so many consecutive intervals is stalled. */
+  private static final int STALL_INTERVALS = 3;
+
+  /**
+   * For this long a sync of over an interval is expected again, so a peer's stall is no outlier.
+   */
+  private static final int LONG_SYNC_INTERVALS = 30;
+
+  /** A queue counts once it has never drained for so long, since a backlog moves among nodes. */
+  private static final int STANDING_QUEUE_INTERVALS = 50;
+
+  /** A shorter queue only makes batches larger. */
+  private static final double MIN_STANDING_QUEUE_MS = 50;
+
+  /**
+   * The waits of one heartbeat interval.
+   *
+   * @param wakeUpMs the longest delay of a thread's wake-up: steal, run queues and pauses
+   * @param syncMs the longest time from a write to the log until its sync
+   * @param pendingSyncMs the age of the oldest write that is not synced yet
+   * @param queueMs the round trip of a message from the node to itself
+   * @param linkMs the node's round trip to its peers if they find its links slow, or else 0
+   */
+  record Waits(double wakeUpMs, long syncMs, long pendingSyncMs, long queueMs, long linkMs) {}
+
+  private final WaitHistory wakeUps = new WaitHistory();
+  private final WaitHistory syncs = new WaitHistory();
+  private final WaitHistory queues = new WaitHistory();
+  private int pendingIntervalCount;
+  private double machineMs;
+  private double queueMs;
+  private double expectedMs;
+  private boolean isSlow;
+
+  /** The longest wait that leading has caused since the last trial. Followers do not have it. */
+  private double leadingMs;
+
+  /** Returns whether a latency is so much higher than another that a change of leader pays. */
+  public static boolean isMuchSlower(double latencyMs, double referenceMs) {
+    return latencyMs > SLOW_FACTOR * referenceMs + SLOW_MARGIN_MS;
+  }
+
+  /** Like {@link #isMuchSlower}, for a node that is slow already. */
+  public static boolean isStillSlower(double latencyMs, double referenceMs) {
+    return latencyMs > RECOVERY_FACTOR * referenceMs + SLOW_MARGIN_MS / 2;
+  }
+
+  /** {@code referenceMs} is the latency that the node's peers expect of themselves. */
+  void onInterval(Waits waits, double referenceMs, boolean isBackingOff) {
+    wakeUps.addSample(waits.wakeUpMs);
+    syncs.addSample((double) waits.syncMs);
+    queues.addSample((double) waits.queueMs);
+    boolean isSameWrite =
+        waits.pendingSyncMs >= (long) pendingIntervalCount * Heartbeat.INTERVAL_MS - 1;
+    pendingIntervalCount =
+        waits.pendingSyncMs > 0 ? (isSameWrite ? pendingIntervalCount : 0) + 1 : 0;
+    double stallMs = pendingIntervalCount >= STALL_INTERVALS ? (double) waits.pendingSyncMs : 0;
+    machineMs = wakeUps.computeTypicalMs() + Math.max(syncs.computeTypicalMs(), stallMs);
+    double standingQueueMs = queues.computeMinMs(STANDING_QUEUE_INTERVALS);
+    queueMs = standingQueueMs < MIN_STANDING_QUEUE_MS ? 0 : standingQueueMs;
+    leadingMs = Math.max(isBackingOff ? leadingMs : 0, queueMs + waits.linkMs);
+    double peakSyncMs = syncs.computeMaxMs(LONG_SYNC_INTERVALS);
+    double longSyncMs = peakSyncMs < Heartbeat.INTERVAL_MS ? 0 : peakSyncMs;
+    expectedMs =
+        Math.max(machineMs, Math.max(longSyncMs, (double) waits.pendingSyncMs))
+            + Math.max(leadingMs, queues.computeMinMs(STALL_INTERVALS));
+    isSlow =
+        waits.linkMs > 0
+            || (isSlow
+                ? isStillSlower(getLatencyMs(), referenceMs)
+                : isMuchSlower(getLatencyMs(), referenceMs));
+  }
+
+  LatencyReport createReport() {
+    return new LatencyReport(
+        Math.round(1_000 * getLatencyMs()), Math.round(1_000 * expectedMs), isSlow);
+  }
+
+  /** Returns the part of the latency that does not fall when the node leads fewer shards. */
+  double getMachineLatencyMs() {
+    return machineMs;
+  }
+
+  /** Returns the longest pause that may still show in a round trip. */
+  long getRecentPauseMs() {
+    return (long) wakeUps.computeMaxMs(STALL_INTERVALS);
+  }
+
+  private double getLatencyMs() {
+    return machineMs + queueMs;
+  }
+}

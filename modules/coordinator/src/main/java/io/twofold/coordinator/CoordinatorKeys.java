@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.model.TransactionIds;
+import io.twofold.runtime.ByteReader;
 import java.util.Locale;
 
 /** The key layout of a coordinator shard. */
@@ -68,11 +69,9 @@ public final class CoordinatorKeys {
     if (key[0] == PERMANENT_OUTCOME) {
       return NO_TIME;
     }
-    long timeMs = 0;
-    for (int index = 1; index < TIME_PREFIX_BYTES; index++) {
-      timeMs = timeMs << Byte.SIZE | Byte.toUnsignedInt(key[index]);
-    }
-    return timeMs;
+    ByteReader reader = new ByteReader(key, 1, TIME_BYTES);
+    long highBits = Integer.toUnsignedLong(reader.readInt());
+    return highBits << Short.SIZE | reader.readByte() << Byte.SIZE | reader.readByte();
   }
 
   /** Returns the transaction id in the key of an outcome. */

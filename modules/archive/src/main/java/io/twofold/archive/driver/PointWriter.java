@@ -300,6 +300,7 @@ final class PointWriter {
     long runStartNumber = chooseRunStart(latest, isStepBack ? number : 1);
     long timeMs = isStepBack && runStartNumber == 0 ? latestTimeMs + 1 : cutTimeMs;
     RestorePoint previous = published;
+    int clusterVersion = getClusterVersion();
     CompletableFuture<?> recorded =
         runStartNumber == 0
             ? CompletableFuture.allOf()
@@ -315,7 +316,8 @@ final class PointWriter {
                   number,
                   timeMs,
                   epochId,
-                  archive.putCatalog(cut.catalog(), number, runStartNumber, previous),
+                  archive.putCatalog(
+                      cut.catalog(), number, runStartNumber, clusterVersion, previous),
                   cut.foundingCounts(),
                   states,
                   runStartNumber);
@@ -370,12 +372,14 @@ final class PointWriter {
     if (latest != null && latest.hasRun()) {
       return Math.max(latest.runStartNumber(), minNumber);
     }
-    // Other nodes may write the formats of a version before this one has stored it.
-    int clusterVersion =
-        Math.max(
-            context.loop().getClusterVersion(),
-            context.topology().getMetadata().state().clusterVersion());
-    return Feature.ARCHIVE_POINT_RUNS.isEnabledAt(clusterVersion) ? minNumber : 0;
+    return Feature.ARCHIVE_POINT_RUNS.isEnabledAt(getClusterVersion()) ? minNumber : 0;
+  }
+
+  /** Other nodes may write the formats of a version before this one has stored it. */
+  private int getClusterVersion() {
+    return Math.max(
+        context.loop().getClusterVersion(),
+        context.topology().getMetadata().state().clusterVersion());
   }
 
   private ShardProgress getProgress(ShardId shard) {

@@ -8,6 +8,7 @@ import io.twofold.raft.LogPosition;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
+import io.twofold.runtime.Feature;
 import io.twofold.runtime.Message;
 import io.twofold.topology.metadata.CatalogCodec;
 import java.io.IOException;
@@ -83,12 +84,28 @@ public final class Archive {
     return store.putObjectIfAbsent(name, ObjectCodec.encodeObject(name, point).toByteArray());
   }
 
-  /** Stores the catalog of a new point unless {@code previous} has the same. Returns its name. */
+  /**
+   * Stores the catalog of a new point unless {@code previous} has the same. Returns its name.
+   *
+   * @param clusterVersion the highest whose formats the point's data may have
+   */
   public String putCatalog(
-      Catalog catalog, long pointNumber, long runStartNumber, @Nullable RestorePoint previous)
+      Catalog catalog,
+      long pointNumber,
+      long runStartNumber,
+      int clusterVersion,
+      @Nullable RestorePoint previous)
       throws IOException {
     Message body = writer -> CatalogCodec.encode(catalog, writer);
-    String suffix = "-" + UUID.nameUUIDFromBytes(body.toBytes());
+    ByteWriter hashedBytes = new ByteWriter().writeRaw(body.toBytes());
+    int formatVersion =
+        runStartNumber == 0 ? ObjectCodec.FORMAT_VERSION : ObjectCodec.POINT_RUN_FORMAT_VERSION;
+    if (Feature.OUTCOME_BLOCKS.isEnabledAt(clusterVersion)) {
+      formatVersion = ObjectCodec.OUTCOME_BLOCK_FORMAT_VERSION;
+      // The point must not share the catalog of an earlier one, which has a lower format version.
+      hashedBytes.writeByte(formatVersion);
+    }
+    String suffix = "-" + UUID.nameUUIDFromBytes(hashedBytes.toByteArray());
     if (previous != null
         && previous.runStartNumber() == runStartNumber
         && previous.catalogName().endsWith(suffix)) {
@@ -97,8 +114,6 @@ public final class Archive {
     String catalogName = NumberedObjects.formatNumber(pointNumber) + suffix;
     String objectName =
         getCatalogObjectName(RestorePoint.formatStoredName(catalogName, runStartNumber));
-    int formatVersion =
-        runStartNumber == 0 ? ObjectCodec.FORMAT_VERSION : ObjectCodec.POINT_RUN_FORMAT_VERSION;
     store.putObject(
         objectName, ObjectCodec.encodeObject(formatVersion, objectName, body, new ByteWriter()));
     return catalogName;

@@ -25,6 +25,9 @@ final class ObjectCodec {
   /** That of the catalog of a point of cluster version 7, which release 0.6.0 must not restore. */
   static final int POINT_RUN_FORMAT_VERSION = 2;
 
+  /** That of the catalog of a point of cluster version 8, which release 0.7.0 must not restore. */
+  static final int OUTCOME_BLOCK_FORMAT_VERSION = 3;
+
   /** For all objects but segments. A longer one is foreign, and must not fill the heap. */
   private static final int MAX_OBJECT_BYTES = 64 << 20;
 
@@ -80,10 +83,10 @@ final class ObjectCodec {
     }
     ByteReader reader = new ByteReader(bytes, 0, length);
     int version = reader.readByte();
-    if (version != FORMAT_VERSION && version != POINT_RUN_FORMAT_VERSION) {
+    if (version < FORMAT_VERSION || version > OUTCOME_BLOCK_FORMAT_VERSION) {
       throw new IOException(
           "archive object %s has format version %d, and this release reads up to version %d"
-              .formatted(name, version, POINT_RUN_FORMAT_VERSION));
+              .formatted(name, version, OUTCOME_BLOCK_FORMAT_VERSION));
     }
     try {
       require(reader.readString().equals(name), "it was written under another name");

@@ -89,10 +89,11 @@ class PointSearchTest {
 
   /** Release 0.6.0 reads only format 1, and its search for an earlier point reads later ones. */
   @Test
-  void onlyTheCatalogOfAPointWithARunHasALaterFormat() throws IOException {
+  void onlyTheCatalogOfAPointHasTheFormatOfItsClusterVersion() throws IOException {
     RestorePoint previous = null;
-    for (long run : new long[] {NO_RUN, 1}) {
-      String name = archive.putCatalog(Catalog.EMPTY, ++lastNumber, run, previous);
+    for (int clusterVersion = 6; clusterVersion <= 8; clusterVersion++) {
+      long run = clusterVersion == 6 ? NO_RUN : 1;
+      String name = archive.putCatalog(Catalog.EMPTY, ++lastNumber, run, clusterVersion, previous);
       previous =
           new RestorePoint(
               lastNumber, lastNumber, 0, name, new ShardCounts(1, 1, 1), List.of(), run);
@@ -102,8 +103,8 @@ class PointSearchTest {
       assertThat(archive.readCatalog(previous)).isEqualTo(Catalog.EMPTY);
     }
 
-    assertThat(listFormatVersions("points")).containsExactly(1, 1);
-    assertThat(listFormatVersions("catalogs")).containsExactly(1, 2);
+    assertThat(listFormatVersions("points")).containsExactly(1, 1, 1);
+    assertThat(listFormatVersions("catalogs")).containsExactly(1, 2, 3);
   }
 
   private List<Integer> listFormatVersions(String kind) throws IOException {

@@ -1,6 +1,8 @@
 package io.twofold.bench;
 
 import io.twofold.bench.fleet.Fleet;
+import io.twofold.bench.slowdown.DutyCycle;
+import io.twofold.bench.slowdown.Slowdown;
 import java.time.Instant;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param faultNode the node or zone that suffers it, or null for the first coordinator node
  * @param featurePattern selects the features of interfaces, or the events of maintenance, by a part
  *     of their name
+ * @param slowdown the pauses of the slow-machines workload
  */
 public record BenchmarkOptions(
     String workload,
@@ -32,7 +35,8 @@ public record BenchmarkOptions(
     @Nullable Instant startAt,
     Fault fault,
     @Nullable String faultNode,
-    Pattern featurePattern) {
+    Pattern featurePattern,
+    Slowdown slowdown) {
   /** What happens to a node. */
   public enum Fault {
     PAUSE,
@@ -82,7 +86,8 @@ public record BenchmarkOptions(
         null,
         Fault.PAUSE,
         null,
-        Pattern.compile(""));
+        Pattern.compile(""),
+DutyCycle.DEFAULT);
   }
 
   /** Returns a short name that differs between runs which start at different times. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.twofold.bench.slowdown.DutyCycle;
 import io.twofold.bench.driver.Benchmark;
 import io.twofold.model.Operation;
 import io.twofold.model.Status;
@@ -144,7 +145,8 @@ class BenchmarkRunTest {
             null,
             BenchmarkOptions.Fault.PAUSE,
             null,
-            Pattern.compile(""));
+            Pattern.compile(""),
+DutyCycle.DEFAULT);
     FakeCluster cluster = new FakeCluster(NONE);
     BenchmarkTarget target = new BenchmarkTarget(cluster, cluster, () -> 0, null);
     assertThatThrownBy(() -> new Benchmark(options, target, System.err))
@@ -187,7 +189,8 @@ class BenchmarkRunTest {
             null,
             BenchmarkOptions.Fault.PAUSE,
             null,
-            Pattern.compile(""));
+            Pattern.compile(""),
+DutyCycle.DEFAULT);
     BenchmarkTarget target = new BenchmarkTarget(cluster, cluster, () -> 0, null);
     PrintStream progress = new PrintStream(OutputStream.nullOutputStream(), false, UTF_8);
     return new Benchmark(options, target, progress).execute();

@@ -103,7 +103,7 @@ final class BenchCommand implements Callable<Integer> {
       names = {"--fault-node", "--fault-zone"},
       paramLabel = "NAME",
       description =
-          "For failover: a node, or a zone for all its nodes. Default: the first coordinator node.")
+          "For failover and slow-machines: a node, or a zone for all its nodes. Default: the first coordinator node.")
   private @Nullable String faultNode;
 
   @Option(
@@ -119,6 +119,7 @@ final class BenchCommand implements Callable<Integer> {
           "Start with the unpacked release in DIR. maintenance then upgrades, rolls a third of the nodes back, upgrades them again and finalizes.")
   private @Nullable Path previousRelease;
 
+  @Mixin private SlowdownOptions slowdown;
   @Mixin private OutputOption output;
   @Mixin private LayoutOptions layout;
   @Mixin private SitesOption sites;
@@ -171,7 +172,8 @@ final class BenchCommand implements Callable<Integer> {
         startAt,
         fault,
         faultNode,
-        featurePattern);
+        featurePattern,
+slowdown.createSlowdown());
   }
 
   /** Runs a benchmark on a new cluster, which is deleted unless the run fails. */

@@ -19,6 +19,7 @@ import io.twofold.bench.neighbor.SnapshotReport;
 import io.twofold.bench.neighbor.SparseScan;
 import io.twofold.bench.neighbor.WriteBurst;
 import io.twofold.bench.varied.VariedWorkload;
+import io.twofold.bench.slowdown.SlowMachinesWorkload;
 import io.twofold.bench.workload.AgedWorkload;
 import io.twofold.bench.workload.ConditionalWorkload;
 import io.twofold.bench.workload.DeadlockWorkload;
@@ -58,6 +59,7 @@ public final class Workloads {
     FACTORIES.put("deadlock", DeadlockWorkload::new);
     FACTORIES.put("overload", OverloadWorkload::new);
     FACTORIES.put("failover", FailoverWorkload::new);
+    FACTORIES.put("slow-machines", SlowMachinesWorkload::new);
     FACTORIES.put("outage", OutageWorkload::new);
     FACTORIES.put(MaintenanceWorkload.NAME, MaintenanceWorkload::new);
     FACTORIES.put("hot-document", () -> new NeighborWorkload(new HotDocument()));

@@ -87,7 +87,7 @@ public record BenchmarkOptions(
         Fault.PAUSE,
         null,
         Pattern.compile(""),
-DutyCycle.DEFAULT);
+        DutyCycle.DEFAULT);
   }
 
   /** Returns a short name that differs between runs which start at different times. */

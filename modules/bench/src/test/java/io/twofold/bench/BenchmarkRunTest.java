@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.twofold.bench.slowdown.DutyCycle;
 import io.twofold.bench.driver.Benchmark;
+import io.twofold.bench.slowdown.DutyCycle;
 import io.twofold.model.Operation;
 import io.twofold.model.Status;
 import java.io.OutputStream;
@@ -146,7 +146,7 @@ class BenchmarkRunTest {
             BenchmarkOptions.Fault.PAUSE,
             null,
             Pattern.compile(""),
-DutyCycle.DEFAULT);
+            DutyCycle.DEFAULT);
     FakeCluster cluster = new FakeCluster(NONE);
     BenchmarkTarget target = new BenchmarkTarget(cluster, cluster, () -> 0, null);
     assertThatThrownBy(() -> new Benchmark(options, target, System.err))
@@ -190,7 +190,7 @@ DutyCycle.DEFAULT);
             BenchmarkOptions.Fault.PAUSE,
             null,
             Pattern.compile(""),
-DutyCycle.DEFAULT);
+            DutyCycle.DEFAULT);
     BenchmarkTarget target = new BenchmarkTarget(cluster, cluster, () -> 0, null);
     PrintStream progress = new PrintStream(OutputStream.nullOutputStream(), false, UTF_8);
     return new Benchmark(options, target, progress).execute();

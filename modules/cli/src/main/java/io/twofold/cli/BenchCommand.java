@@ -173,7 +173,7 @@ final class BenchCommand implements Callable<Integer> {
         fault,
         faultNode,
         featurePattern,
-slowdown.createSlowdown());
+        slowdown.createSlowdown());
   }
 
   /** Runs a benchmark on a new cluster, which is deleted unless the run fails. */

@@ -2,6 +2,7 @@ package io.twofold.cli;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.twofold.node.MachineLoad;
+import io.twofold.runtime.system.SystemRuntime;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -10,7 +11,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntConsumer;
 
 /** Samples the machine's load on a thread of its own, for as long as the process runs. */
 final class MachineLoadSampler implements MachineLoad {
@@ -38,24 +38,24 @@ final class MachineLoadSampler implements MachineLoad {
   }
 
   private final boolean hasAllNodes;
-  private final IntConsumer cpuPercentListener;
+  private final SystemRuntime runtime;
   private final WakeUpProbe wakeUpProbe = WakeUpProbe.start();
   private CpuTicks lastTicks = readTicks();
   private long lastCompilationTimeMs;
   private volatile boolean isWarmingUp;
   private volatile int cpuPercent;
 
-  private MachineLoadSampler(boolean hasAllNodes, IntConsumer cpuPercentListener) {
+  private MachineLoadSampler(boolean hasAllNodes, SystemRuntime runtime) {
     this.hasAllNodes = hasAllNodes;
-    this.cpuPercentListener = cpuPercentListener;
+    this.runtime = runtime;
   }
 
   /**
    * The utilization of a machine that {@code hasAllNodes} says nothing of one node, so only {@code
-   * cpuPercentListener} gets it.
+   * runtime} gets it.
    */
-  static MachineLoad start(boolean hasAllNodes, IntConsumer cpuPercentListener) {
-    MachineLoadSampler sampler = new MachineLoadSampler(hasAllNodes, cpuPercentListener);
+  static MachineLoad start(boolean hasAllNodes, SystemRuntime runtime) {
+    MachineLoadSampler sampler = new MachineLoadSampler(hasAllNodes, runtime);
     var _ =
         Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().daemon().name("load-sampler").factory())
@@ -66,6 +66,11 @@ final class MachineLoadSampler implements MachineLoad {
   @Override
   public boolean isWarmingUp() {
     return isWarmingUp;
+  }
+
+  @Override
+  public boolean hasBusyLoop() {
+    return runtime.hasBusyLoop();
   }
 
   @Override
@@ -84,7 +89,7 @@ final class MachineLoadSampler implements MachineLoad {
     lastCompilationTimeMs = compilationTimeMs;
     int measuredPercent = measureCpuPercent();
     cpuPercent = hasAllNodes ? 0 : measuredPercent;
-    cpuPercentListener.accept(measuredPercent);
+    runtime.setCpuPercent(measuredPercent);
   }
 
   /** The JDK counts steal time as idle, so a saturated virtual machine would seem to have room. */

@@ -100,7 +100,7 @@ record NodeProcess(
             .computePeerRoundTripsMs(self, config.nodes()));
     NodeLeases leases =
         new NodeLeases(runtime, LocalLeaseHolder.describeHolder(dataDirectory), System::nanoTime);
-    MachineLoad load = MachineLoadSampler.start(options.isLoopback(), runtime::setCpuPercent);
+    MachineLoad load = MachineLoadSampler.start(options.isLoopback(), runtime);
     CompletableFuture<?> prefetch = prefetchFiles(dataDirectory.resolve(SharedLog.DIRECTORY));
     new DataDirectory(dataDirectory, config, self).activateBootstrapRequest(runtime.disk());
     syncExistingData(dataDirectory);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.node.leadership.LoopAssignment;
 import io.twofold.raft.LogPosition;
 import io.twofold.replication.LeaderService;
 import io.twofold.replication.ReplicaContents;
@@ -54,6 +55,7 @@ final class LocalReplicas implements Topology.Listener {
   private final Topology topology;
   private final BiFunction<ShardId, EventLoop, LeaderService> services;
   private final Predicate<ShardId> hasOpenViews;
+  private final LoopAssignment loopAssignment;
   private final Set<ShardId> shardsOnDisk;
   private final AtomicLong nextSheddingMs = new AtomicLong(Long.MIN_VALUE);
   private final Map<ShardId, ReplicaAgent> agents = new TreeMap<>();
@@ -76,6 +78,7 @@ final class LocalReplicas implements Topology.Listener {
       BiFunction<ShardId, EventLoop, LeaderService> services,
       Predicate<ShardId> hasOpenViews) {
     this.runtime = runtime;
+    this.loopAssignment = new LoopAssignment(runtime);
     this.host = host;
     this.topology = topology;
     this.services = services;
@@ -318,20 +321,6 @@ final class LocalReplicas implements Topology.Listener {
   }
 
   private EventLoop getLoop(ShardId shard, ClusterMetadata metadata) {
-    int preferredNodeId =
-        metadata.getPlacement(shard).desired().stream().findFirst().orElse(runtime.nodeId());
-    boolean isPreferredLeader = preferredNodeId == runtime.nodeId();
-    // Outside the first leader zone a node leads nothing, or after a failover everything.
-    boolean isStandby =
-        metadata.hasMember(runtime.nodeId())
-            && metadata.getZoneRank(runtime.nodeId()) > metadata.getZoneRank(preferredNodeId);
-    List<EventLoop> loops =
-        isPreferredLeader || isStandby ? runtime.loops() : runtime.followerLoops();
-    return loopsByShard.computeIfAbsent(
-        shard,
-        _ -> {
-          long shardCount = loopsByShard.values().stream().filter(loops::contains).count();
-          return loops.get((int) (shardCount + 1) % loops.size());
-        });
+    return loopsByShard.computeIfAbsent(shard, _ -> loopAssignment.assignLoop(shard, metadata));
   }
 }

@@ -11,6 +11,11 @@ public interface MachineLoad {
         }
 
         @Override
+        public boolean hasBusyLoop() {
+          return false;
+        }
+
+        @Override
         public int cpuPercent() {
           return 0;
         }
@@ -23,6 +28,9 @@ public interface MachineLoad {
 
   /** Returns whether the JIT compiler is busy, so that the node runs new work slowly. */
   boolean isWarmingUp();
+
+  /** Returns whether leading a further shard could saturate an event loop. */
+  boolean hasBusyLoop();
 
   /** Returns the recent utilization of the machine's cores by all processes, from 0 to 100. */
   int cpuPercent();

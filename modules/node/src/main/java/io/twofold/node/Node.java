@@ -465,9 +465,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void watchMachine(MachineLoad load) {
-    topology
-        .getHealth()
-        .setWaitSource(new NodeWaits(load::pollMaxWakeUpDelayMs, replicaHost.getSyncLatency()));
+    topology.getHealth().setWaitSource(new NodeWaits(load, replicaHost.getSyncLatency()));
     firstLoop.scheduleRepeating(
         MACHINE_POLL_INTERVAL_MS,
         () -> {

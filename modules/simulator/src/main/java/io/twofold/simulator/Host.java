@@ -69,6 +69,7 @@ public final class Host implements MachineLoad {
 
   private boolean isCompiling;
   private int cpuPercent;
+  private boolean hasBusyLoop;
   private long maxWakeUpDelayMs;
   private boolean isMisconfigured;
 
@@ -162,6 +163,15 @@ public final class Host implements MachineLoad {
   @Override
   public boolean isWarmingUp() {
     return isCompiling;
+  }
+
+  public void setHasBusyLoop(boolean hasBusyLoop) {
+    this.hasBusyLoop = hasBusyLoop;
+  }
+
+  @Override
+  public boolean hasBusyLoop() {
+    return hasBusyLoop;
   }
 
   @Override

@@ -29,6 +29,7 @@ class SlowNodeTest {
   private static final List<Integer> DOCUMENT_NODES = List.of(6, 7, 8);
   private static final int GATEWAY = 2;
   private static final int LATENCY_REPORT_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 17;
+  private static final int FOLLOWER_PROBE_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 32_768 + 2;
 
   private final SimulatedWorld world = new SimulatedWorld(1);
   private final SimulatedCluster cluster = startCluster();
@@ -120,12 +121,29 @@ class SlowNodeTest {
     assertThat(countLeaderships()).containsExactly(6, 0, 0);
   }
 
-  @Test
-  void saturatedPeerGetsNoShard() {
-    cluster.hosts().get(7).setCpuPercent(95);
+  @ParameterizedTest
+  @CsvSource({"95, false", "50, true"})
+  void saturatedPeerGetsNoShard(int cpuPercent, boolean hasBusyLoop) {
+    cluster.hosts().get(7).setCpuPercent(cpuPercent);
+    cluster.hosts().get(7).setHasBusyLoop(hasBusyLoop);
     slowDown(6, 50, 100);
     world.runFor(5_000);
     assertThat(countLeaderships()).containsExactly(0, 2, 4);
+  }
+
+  @Test
+  void shardsOfABackloggedLoopMoveBackToASlowNodeThatIsFaster() {
+    slowDown(6, 35, 90);
+    world.runFor(6_000);
+    cluster.hosts().get(8).setHasBusyLoop(true);
+    world
+        .network()
+        .drop(
+            envelope ->
+                envelope.receiverNodeId() == 7 && envelope.address() == FOLLOWER_PROBE_ADDRESS);
+    world.runFor(10_000);
+
+    assertThat(countLeaderships()).as("only the inherited shard moves").containsExactly(1, 2, 3);
   }
 
   @Test

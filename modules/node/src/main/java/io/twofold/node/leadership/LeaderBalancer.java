@@ -27,6 +27,7 @@ record LeaderBalancer(Voter leader, List<Voter> voters) {
       LeaderEligibility eligibility,
       boolean isCaughtUp,
       boolean isSlow,
+      boolean hasBusyLoop,
       double latencyMs,
       int cpuPercent,
       int leadershipCount) {}
@@ -51,6 +52,7 @@ record LeaderBalancer(Voter leader, List<Voter> voters) {
     return voters.stream()
         .takeWhile(voter -> voter.nodeId != leader.nodeId)
         .filter(voter -> voter.isCaughtUp && voter.eligibility.acceptsReturn())
+        .filter(voter -> !voter.hasBusyLoop || isPlannedLeader(voter))
         .findFirst()
         .filter(voter -> voter.zoneRank < leader.zoneRank || hasCapacity(voter, hasRoleMoves));
   }
@@ -64,7 +66,8 @@ record LeaderBalancer(Voter leader, List<Voter> voters) {
   Optional<Voter> findFasterVoter(boolean isStalled, long zoneRoundTripMs) {
     return listSuccessors().stream()
         .filter(voter -> leader.isSlow && voter.isCaughtUp)
-        .filter(voter -> isStalled || voter.cpuPercent < SATURATED_CPU_PERCENT)
+        .filter(
+            voter -> isStalled || (voter.cpuPercent < SATURATED_CPU_PERCENT && !voter.hasBusyLoop))
         .filter(voter -> isStalled || voter.eligibility != LeaderEligibility.COLD)
         .filter(voter -> isFaster(voter, zoneRoundTripMs))
         .findFirst();
@@ -76,6 +79,11 @@ record LeaderBalancer(Voter leader, List<Voter> voters) {
     return voter.isSlow
         ? SlownessDetector.isMuchSlower(leader.latencyMs, latencyMs)
         : SlownessDetector.isStillSlower(leader.latencyMs, latencyMs);
+  }
+
+  /** Returns whether the voter is the preferred leader, or in a better zone than the leader. */
+  private boolean isPlannedLeader(Voter voter) {
+    return voter.equals(voters.getFirst()) || voter.zoneRank < leader.zoneRank;
   }
 
   /** A busy node that leads nothing gets a shard, or it would never compile a leader's code. */

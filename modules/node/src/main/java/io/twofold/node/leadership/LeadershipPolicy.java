@@ -170,8 +170,9 @@ public final class LeadershipPolicy {
         health.getEligibility(nodeId),
         status.caughtUpNodeIds().contains(nodeId),
         latency.isSlow(nodeId),
-        nodeId == status.leaderNodeId()
-            ? latency.getLatencyMs(nodeId)
+        latency.hasBusyLoop(nodeId),
+        nodeId == status.leaderNodeId() && nodeId == loop.nodeId()
+            ? latency.getLoopLatencyMs(loop)
             : latency.getExpectedLatencyMs(nodeId),
         health.getCpuPercent(nodeId),
         health.countLeaderships(nodeId));

@@ -1,15 +1,15 @@
 package io.twofold.node.leadership;
 
+import io.twofold.node.MachineLoad;
 import io.twofold.raft.log.SyncLatency;
 import io.twofold.topology.health.LatencyMonitor;
-import java.util.function.DoubleSupplier;
 
 /** The waits of a node's threads and of its log. */
-public record NodeWaits(DoubleSupplier wakeUpDelayPoller, SyncLatency syncLatency)
+public record NodeWaits(MachineLoad load, SyncLatency syncLatency)
     implements LatencyMonitor.WaitSource {
   @Override
   public double pollMaxWakeUpDelayMs() {
-    return wakeUpDelayPoller.getAsDouble();
+    return load.pollMaxWakeUpDelayMs();
   }
 
   @Override
@@ -20,5 +20,10 @@ public record NodeWaits(DoubleSupplier wakeUpDelayPoller, SyncLatency syncLatenc
   @Override
   public long measurePendingSyncMs() {
     return syncLatency.measurePendingMs();
+  }
+
+  @Override
+  public boolean hasBusyLoop() {
+    return load.hasBusyLoop();
   }
 }

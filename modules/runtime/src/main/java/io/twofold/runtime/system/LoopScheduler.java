@@ -15,6 +15,7 @@ final class LoopScheduler {
   private final List<SystemEventLoop> loops;
   private final List<LoopThread> threads = new ArrayList<>();
   private final LoopBalancer balancer;
+  private final LoopHeadroom headroom;
   private final long[] loopBusyNsAtWindowStart;
   private long socketBusyNsAtWindowStart;
   private long stepCountAtWindowStart;
@@ -29,6 +30,7 @@ final class LoopScheduler {
       ThreadFactory threadFactory) {
     this.loops = loops;
     this.balancer = new LoopBalancer(options.loopCount(), loops.size());
+    this.headroom = new LoopHeadroom(options.loopCount(), loops.size());
     this.loopBusyNsAtWindowStart = new long[loops.size()];
     this.threadCount = balancer.getThreadCount();
     threads.add(new NetworkThread(loops, this, transport, options, threadFactory));
@@ -67,6 +69,11 @@ final class LoopScheduler {
     return sum / (count - firstIndex);
   }
 
+  /** Thread-safe. */
+  boolean hasBusyLoop() {
+    return headroom.hasBusyLoop();
+  }
+
   /** Returns when an idle network thread must wake to measure the other threads. */
   long findNextRebalanceNs() {
     return hasLoopThreads() ? windowStartNs + WINDOW_NS : Long.MAX_VALUE;
@@ -87,6 +94,7 @@ final class LoopScheduler {
     }
     double socketLoad = (socketBusyNs - socketBusyNsAtWindowStart) / elapsedNs;
     balancer.rebalance(socketLoad, loopLoads);
+    headroom.addMeasurement(loopLoads);
     socketBusyNsAtWindowStart = socketBusyNs;
     windowStartNs = nowNs;
     threadCount = balancer.getThreadCount();

@@ -205,6 +205,11 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     return peerPort;
   }
 
+  /** Returns whether leading a further shard could saturate an event loop. Thread-safe. */
+  public boolean hasBusyLoop() {
+    return scheduler.hasBusyLoop();
+  }
+
   /** Lengthens the batch intervals while the machine's cores are busy. Thread-safe. */
   public void setCpuPercent(int cpuPercent) {
     // Longer batches save most where packets are expensive.

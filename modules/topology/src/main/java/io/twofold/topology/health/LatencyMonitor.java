@@ -1,5 +1,7 @@
 package io.twofold.topology.health;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.replication.Endpoint;
@@ -8,6 +10,7 @@ import io.twofold.runtime.Feature;
 import io.twofold.runtime.UrgentHandler;
 import io.twofold.topology.NodeConfig;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,9 +33,13 @@ public final class LatencyMonitor {
 
     /** Returns the age of the oldest write to the log that is not synced yet, or 0. */
     long measurePendingSyncMs();
+
+    /** See {@link LatencyReport#hasBusyLoop}. */
+    boolean hasBusyLoop();
   }
 
   private static final int ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 17;
+  private static final int FIRST_PROBE_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 32_768;
   private static final int REPORT_LIFETIME_INTERVALS = 20;
 
   /** Assumed of a release that reports nothing, so that only a severely slow node yields to it. */
@@ -45,6 +52,7 @@ public final class LatencyMonitor {
   private final LinkMonitor links;
   private final IntUnaryOperator maxClusterVersions;
   private final SlownessDetector detector = new SlownessDetector();
+  private final Map<EventLoop, QueueProbe> probes = new LinkedHashMap<>();
   private final Map<Integer, ReceivedReport> reports = new ConcurrentHashMap<>();
   private final AtomicLong intervalCount = new AtomicLong();
   private List<NodeConfig> members = List.of();
@@ -52,15 +60,17 @@ public final class LatencyMonitor {
 
   /** {@code maxClusterVersions} maps a node's id to the highest cluster version of its release. */
   LatencyMonitor(
-      EventLoop loop,
-      MeterRegistry meters,
-      PeerDirectory peers,
-      LinkMonitor links,
-      IntUnaryOperator maxClusterVersions) {
-    this.loop = loop;
+      RelayingRuntime runtime, PeerDirectory peers, IntUnaryOperator maxClusterVersions) {
+    this.loop = runtime.loops().getFirst();
     this.peers = peers;
-    this.links = links;
+    this.links = runtime.getLinks();
     this.maxClusterVersions = maxClusterVersions;
+    for (List<EventLoop> loops : List.of(runtime.loops(), runtime.followerLoops())) {
+      loops.forEach(
+          probed ->
+              probes.put(probed, new QueueProbe(probed, FIRST_PROBE_ADDRESS + probes.size())));
+    }
+    MeterRegistry meters = runtime.meters();
     loop.register(
         ADDRESS,
         new UrgentHandler(
@@ -95,6 +105,19 @@ public final class LatencyMonitor {
     return machineLatencyMs;
   }
 
+  /** Returns this node's latency without the queues of other loops than {@code shardLoop}. */
+  public double getLoopLatencyMs(EventLoop shardLoop) {
+    return Math.min(
+        getLatencyMs(loop.nodeId()),
+        machineLatencyMs + requireNonNull(probes.get(shardLoop)).getDelayMs());
+  }
+
+  /** See {@link LatencyReport#hasBusyLoop}. */
+  public boolean hasBusyLoop(int nodeId) {
+    LatencyReport report = findReport(nodeId);
+    return report != null && report.hasBusyLoop();
+  }
+
   long getRecentPauseMs() {
     return detector.getRecentPauseMs();
   }
@@ -105,17 +128,18 @@ public final class LatencyMonitor {
 
   void onHeartbeatInterval(WaitSource source, boolean isBackingOff) {
     intervalCount.incrementAndGet();
+    probes.values().forEach(probe -> probe.onHeartbeatInterval(loop));
     detector.onInterval(
         new SlownessDetector.Waits(
             source.pollMaxWakeUpDelayMs(),
             source.pollMaxSyncMs(),
             source.measurePendingSyncMs(),
-            links.getOwnRoundTripMs(),
+            probes.values().stream().mapToLong(QueueProbe::getDelayMs).max().orElseThrow(),
             links.getSlowRoundTripMs()),
         computeReferenceMs(),
         isBackingOff);
     machineLatencyMs = detector.getMachineLatencyMs();
-    LatencyReport report = detector.createReport();
+    LatencyReport report = detector.createReport(source.hasBusyLoop());
     onReport(loop.nodeId(), report);
     for (NodeConfig member : members) {
       // The receiver's release is the gate, so that the policy works before a finalization.

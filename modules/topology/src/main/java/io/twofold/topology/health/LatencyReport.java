@@ -10,11 +10,14 @@ import io.twofold.runtime.Message;
  * @param latencyUs the lasting wait of the node's work
  * @param expectedLatencyUs an upper estimate for a shard that the node would lead. A peer is slow
  *     only in comparison with this, so a delay that begins everywhere at once singles out no node.
+ * @param hasBusyLoop whether a further shard could saturate one of the node's event loops
  */
-public record LatencyReport(long latencyUs, long expectedLatencyUs, boolean isSlow)
+public record LatencyReport(
+    long latencyUs, long expectedLatencyUs, boolean isSlow, boolean hasBusyLoop)
     implements Message {
   static LatencyReport decode(ByteReader reader) {
-    return new LatencyReport(reader.readVarint(), reader.readVarint(), reader.readBoolean());
+    return new LatencyReport(
+        reader.readVarint(), reader.readVarint(), reader.readBoolean(), reader.readBoolean());
   }
 
   public double getLatencyMs() {
@@ -23,6 +26,10 @@ public record LatencyReport(long latencyUs, long expectedLatencyUs, boolean isSl
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeVarint(latencyUs).writeVarint(expectedLatencyUs).writeBoolean(isSlow);
+    writer
+        .writeVarint(latencyUs)
+        .writeVarint(expectedLatencyUs)
+        .writeBoolean(isSlow)
+        .writeBoolean(hasBusyLoop);
   }
 }

@@ -89,11 +89,6 @@ public final class LinkMonitor {
     return slowRoundTripMs;
   }
 
-  /** Returns the round trip of the local node to itself. */
-  long getOwnRoundTripMs() {
-    return ownLink.getDelayMs();
-  }
-
   /** Returns whether a node has been unimpaired for long enough to take more load. Thread-safe. */
   public boolean isStable(int nodeId) {
     return intervalCount.get() - lastImpairedIntervals.getOrDefault(nodeId, 0L)

@@ -62,7 +62,7 @@ public final class NodeHealth {
     this.peers = peers;
     this.links = runtime.getLinks();
     this.watchdog = new NodeWatchdog(runtime);
-    this.latency = new LatencyMonitor(loop, runtime.meters(), peers, links, maxClusterVersions);
+    this.latency = new LatencyMonitor(runtime, peers, maxClusterVersions);
     this.onChanged = onChanged;
     this.databaseReports = new DatabaseReports(runtime.meters(), () -> loop.execute(onChanged));
     this.databaseReachability =

@@ -33,7 +33,7 @@ public final class SlownessDetector {
    * @param wakeUpMs the longest delay of a thread's wake-up: steal, run queues and pauses
    * @param syncMs the longest time from a write to the log until its sync
    * @param pendingSyncMs the age of the oldest write that is not synced yet
-   * @param queueMs the round trip of a message from the node to itself
+   * @param queueMs the longest wait of a message in the inbox of any loop
    * @param linkMs the node's round trip to its peers if they find its links slow, or else 0
    */
   record Waits(double wakeUpMs, long syncMs, long pendingSyncMs, long queueMs, long linkMs) {}
@@ -86,9 +86,9 @@ public final class SlownessDetector {
                 : isMuchSlower(getLatencyMs(), referenceMs));
   }
 
-  LatencyReport createReport() {
+  LatencyReport createReport(boolean hasBusyLoop) {
     return new LatencyReport(
-        Math.round(1_000 * getLatencyMs()), Math.round(1_000 * expectedMs), isSlow);
+        Math.round(1_000 * getLatencyMs()), Math.round(1_000 * expectedMs), isSlow, hasBusyLoop);
   }
 
   /** Returns the part of the latency that does not fall when the node leads fewer shards. */

@@ -27,22 +27,22 @@ class SlownessDetectorTest {
   @Test
   void queueCountsAfterFiveSecondsAndUntilItDrains() {
     Waits queue = new Waits(0, 0, 0, 80, 0);
-    assertThat(addIntervals(49, queue)).isEqualTo(new LatencyReport(0, 80_000, false));
-    assertThat(addIntervals(1, queue)).isEqualTo(new LatencyReport(80_000, 80_000, true));
-    assertThat(addIntervals(1, NO_WAITS)).isEqualTo(new LatencyReport(0, 0, false));
+    assertThat(addIntervals(49, queue)).isEqualTo(new LatencyReport(0, 80_000, false, false));
+    assertThat(addIntervals(1, queue)).isEqualTo(new LatencyReport(80_000, 80_000, true, false));
+    assertThat(addIntervals(1, NO_WAITS)).isEqualTo(new LatencyReport(0, 0, false, false));
   }
 
   @Test
   void queueOfAFormerLeaderIsExpectedDuringItsBackoff() {
     addIntervals(50, new Waits(0, 0, 0, 80, 0));
     detector.onInterval(NO_WAITS, REFERENCE_MS, true);
-    assertThat(detector.createReport()).isEqualTo(new LatencyReport(0, 80_000, false));
+    assertThat(detector.createReport(false)).isEqualTo(new LatencyReport(0, 80_000, false, false));
   }
 
   private LatencyReport addIntervals(int intervalCount, Waits waits) {
     for (int index = 0; index < intervalCount; index++) {
       detector.onInterval(waits, REFERENCE_MS, false);
     }
-    return detector.createReport();
+    return detector.createReport(false);
   }
 }

@@ -25,7 +25,7 @@ public final class TickSchedule {
   private static final int MIN_PERIOD_MS = 2;
 
   /** Each stage works through a larger burst for so long that the next one sits idle. */
-  private static final int MAX_TRANSACTIONS_PER_TICK = 2_000;
+  private static final int MAX_TRANSACTIONS_PER_GATEWAY = 500;
 
   /** Steps never wait, so with fewer transactions for each step the nodes stay awake anyway. */
   private static final int MIN_TRANSACTIONS_PER_STEP = 4;
@@ -44,6 +44,7 @@ public final class TickSchedule {
   private final AtomicInteger transactionCount = new AtomicInteger();
   private final AtomicInteger stepCount = new AtomicInteger();
   private volatile int maxPeriodMs;
+  private volatile int gatewayCount = 1;
   private volatile int periodMs;
   private volatile long windowStartMs;
 
@@ -68,7 +69,9 @@ public final class TickSchedule {
     return period - Math.floorMod(wallClockTime, period);
   }
 
-  public void setMaxPeriodMs(int newMaxPeriodMs) {
+  /** Describes the gateways among which a client divides its transactions. */
+  public void setGateways(int count, int newMaxPeriodMs) {
+    gatewayCount = count;
     maxPeriodMs = newMaxPeriodMs;
   }
 
@@ -128,7 +131,7 @@ public final class TickSchedule {
     double limitMs =
         Math.min(
             Math.min(maxPeriodMs, rate / ratePerPeriodMs),
-            Math.max(MIN_PERIOD_MS, 1000 * MAX_TRANSACTIONS_PER_TICK / rate));
+            Math.max(MIN_PERIOD_MS, 1000.0 * MAX_TRANSACTIONS_PER_GATEWAY * gatewayCount / rate));
     return limitMs < MIN_PERIOD_MS ? 0 : Integer.highestOneBit((int) limitMs);
   }
 }

@@ -13,7 +13,7 @@ class TickScheduleTest {
   private int periodMs;
 
   @ParameterizedTest
-  @CsvSource({"1, 0", "3, 2", "5, 4", "40, 8", "400, 4", "2000, 2"})
+  @CsvSource({"1, 0", "3, 2", "5, 4", "40, 8", "100, 4", "2000, 2"})
   void periodFollowsTheRate(int countPerMs, int expectedPeriodMs) {
     runLoad(2_000, period -> countPerMs);
     assertThat(runLoad(60_000, period -> countPerMs)[expectedPeriodMs]).isGreaterThan(57_000);
@@ -50,10 +50,16 @@ class TickScheduleTest {
   }
 
   @Test
+  void moreGatewaysAllowLongerPeriodsAtAHighRate() {
+    schedule.setGateways(12, 8);
+    assertThat(runLoad(60_000, period -> 600)[8]).isGreaterThan(57_000);
+  }
+
+  @Test
   void periodStaysWithinItsMaximum() {
-    schedule.setMaxPeriodMs(5);
+    schedule.setGateways(1, 5);
     assertThat(runLoad(60_000, period -> 40)[4]).isGreaterThan(57_000);
-    schedule.setMaxPeriodMs(0);
+    schedule.setGateways(1, 0);
     runLoad(200, period -> 40);
     assertThat(runLoad(5_000, period -> 40)[0]).isEqualTo(5_000);
   }

@@ -1,12 +1,15 @@
 package io.twofold.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.twofold.api.v1.Proto;
 import io.twofold.api.wire.ReplyWire;
+import io.twofold.api.wire.RequestTemplate;
 import io.twofold.api.wire.RequestView;
 import io.twofold.api.wire.RequestWire;
 import io.twofold.api.wire.StreamWire;
+import io.twofold.api.wire.TemplateEncoder;
 import io.twofold.api.wire.WireWriter;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
@@ -60,12 +63,48 @@ final class WireFuzzTest {
         StreamWire.visitRequests(
             new ByteArrayInputStream(mutateBytes(batch.toByteArray())),
             new byte[0],
-            (tag, bytes, offset, length) -> checkRequest(bytes, offset, length));
+            (tag, template, bytes, offset, length) -> checkRequest(bytes, offset, length));
       } catch (TwofoldException e) {
         assertThat(e.getStatus()).isEqualTo(Status.INVALID);
       }
     }
     assertThat(acceptedCount).isPositive();
+  }
+
+  @Test
+  void damagedTemplatedRequestIsInvalidOrMeansItsExpansion() {
+    List<Operation> operations =
+        OPERATIONS.stream().filter(operation -> !(operation instanceof Operation.RowScan)).toList();
+    TemplateEncoder.Encoding encoding =
+        TemplateEncoder.tryEncode(new Request.OneShot("id", operations, 300), false);
+    WireWriter batch = new WireWriter(1);
+    StreamWire.addTemplatedRequest(batch, 1, 0, encoding.request());
+    StreamWire.addTemplate(batch, encoding.template());
+    for (int i = 0; i < 5 * ITERATION_COUNT; i++) {
+      try {
+        StreamWire.visitRequests(
+            new ByteArrayInputStream(mutateBytes(batch.toByteArray())),
+            new byte[0],
+            (tag, template, bytes, offset, length) ->
+                checkTemplatedRequest(
+                    template, Arrays.copyOfRange(bytes, offset, offset + length)));
+      } catch (TwofoldException e) {
+        assertThat(e.getStatus()).isEqualTo(Status.INVALID);
+      }
+    }
+    assertThat(acceptedCount).isGreaterThan(ITERATION_COUNT / 10);
+  }
+
+  private void checkTemplatedRequest(RequestTemplate template, byte[] bytes) {
+    Request request = RequestView.open(bytes, template).toRequest();
+    if (template != null) {
+      acceptedCount++;
+      assertThatCode(
+              () ->
+                  assertThat(RequestView.open(template.expand(bytes)).toRequest())
+                      .isEqualTo(request))
+          .doesNotThrowAnyException();
+    }
   }
 
   @Test

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.api.Requests;
 import io.twofold.api.TickSchedule;
+import io.twofold.api.wire.RequestTemplate;
 import io.twofold.api.wire.RequestWire;
+import io.twofold.api.wire.TemplateEncoder;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Reply;
@@ -50,6 +52,10 @@ final class Call extends CompletableFuture<Reply> {
   private final long submitTimeMs = System.currentTimeMillis();
   final long timeoutEndNanos;
   private final boolean canApply;
+
+  /** If not null, {@link #encodedRequest} is a {@code TemplatedRequest}. */
+  private @Nullable RequestTemplate template;
+
   private byte[] encodedRequest;
 
   /** The timeout that a node reads in {@code encodedRequest}, or 0 if its kind has none. */
@@ -82,10 +88,16 @@ final class Call extends CompletableFuture<Reply> {
       @Nullable String id,
       int shardIndex,
       Duration defaultTimeout,
-      @Nullable String traceParent) {
+      @Nullable String traceParent,
+      boolean usesTemplates) {
     this.id = id;
     this.shardIndex = shardIndex;
-    encodedRequest = RequestWire.encode(request);
+    TemplateEncoder.Encoding encoding =
+        usesTemplates && request instanceof Request.OneShot oneShot
+            ? TemplateEncoder.tryEncode(oneShot)
+            : null;
+    template = encoding == null ? null : encoding.template();
+    encodedRequest = encoding == null ? RequestWire.encode(request) : encoding.request();
     if (traceParent != null) {
       encodedRequest = RequestWire.addTraceParent(encodedRequest, traceParent);
     }
@@ -121,6 +133,18 @@ final class Call extends CompletableFuture<Reply> {
         || request instanceof Request.Resolve
         || request instanceof Request.EnableFeed
         || request instanceof Request.DisableFeed;
+  }
+
+  @Nullable RequestTemplate getTemplate() {
+    return template;
+  }
+
+  /** Makes the request an ordinary one, for a node that accepts no templates. */
+  void expandTemplate() {
+    if (template != null) {
+      encodedRequest = template.expand(encodedRequest);
+      template = null;
+    }
   }
 
   int getRequestSize() {

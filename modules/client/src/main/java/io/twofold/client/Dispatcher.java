@@ -80,6 +80,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   private volatile List<String> addresses = List.of();
   private volatile Leaders leaders = new Leaders(1, 0, new int[0]);
   private volatile int evictablePermitCount;
+  private volatile boolean usesTemplates;
   private volatile boolean isClosed;
 
   private final Map<String, NodeStream> streams = new HashMap<>();
@@ -139,6 +140,11 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   /** Thread-safe. */
   Leaders getLeaders() {
     return leaders;
+  }
+
+  /** Returns whether any ready node accepts templates. Thread-safe. */
+  boolean usesTemplates() {
+    return usesTemplates;
   }
 
   boolean isCurrentThread() {
@@ -300,7 +306,11 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
       stream.getLedShards().forEach(shardIndex -> addClaim(shardIndex, stream));
     }
     leaders = Leaders.of(leadersByShard);
-    readyStreams.stream().mapToInt(NodeStream::getMaxTickMs).min().ifPresent(ticks::setMaxPeriodMs);
+    readyStreams.stream()
+        .mapToInt(NodeStream::getMaxTickMs)
+        .min()
+        .ifPresent(maxTickMs -> ticks.setGateways(leaders.nodeCount(), maxTickMs));
+    usesTemplates = readyStreams.stream().anyMatch(NodeStream::acceptsTemplates);
     resubmitUnroutedCalls();
     for (NodeStream stream : ready) {
       stream.removeUnsentCalls(

@@ -152,7 +152,7 @@ final class DispatcherPool {
     if (handleText != null) {
       Handle handle = Handle.parse(handleText);
       return new Call(
-          request, handle.id(), handle.coordinatorShard(), options.timeout(), traceParent);
+          request, handle.id(), handle.coordinatorShard(), options.timeout(), traceParent, false);
     }
     // Any node can run a request without an id. Following a shard's route lets it share a batch.
     String id = Requests.getId(request);
@@ -160,7 +160,13 @@ final class DispatcherPool {
         id == null
             ? ThreadLocalRandom.current().nextInt(shardMap.getShardCount(Role.COORDINATOR))
             : shardMap.locateId(id).index();
-    return new Call(request, id, shardIndex, options.timeout(), traceParent);
+    return new Call(
+        request,
+        id,
+        shardIndex,
+        options.timeout(),
+        traceParent,
+        dispatchers.get(0).usesTemplates());
   }
 
   private Dispatcher chooseDispatcher(Call call, int permitCount) {

@@ -15,6 +15,7 @@ import io.twofold.api.Batcher;
 import io.twofold.api.GrpcErrors;
 import io.twofold.api.v1.Proto;
 import io.twofold.api.wire.ReplyBatchView;
+import io.twofold.api.wire.RequestTemplate;
 import io.twofold.api.wire.StreamWire;
 import io.twofold.api.wire.WireWriter;
 import io.twofold.model.Reply;
@@ -89,6 +90,10 @@ final class NodeStream {
   private final RoundTripEstimate roundTrip = new RoundTripEstimate();
   private final long openNanos = System.nanoTime();
   private final WireWriter batch = new WireWriter(1024);
+
+  /** The templates in {@link #batch}. */
+  private final Map<RequestTemplate, Integer> templateIndexes = new HashMap<>();
+
   private long earliestDeadlineNanos = System.nanoTime();
   private long sentCount;
   private long sentBatchCount;
@@ -133,6 +138,10 @@ final class NodeStream {
     return calls.isEmpty() && unsentCalls.isEmpty() && unsentQueries.isEmpty();
   }
 
+  boolean acceptsTemplates() {
+    return capabilities.getAcceptsTemplates();
+  }
+
   int getMaxTickMs() {
     return capabilities.getMaxTickMs();
   }
@@ -174,7 +183,7 @@ final class NodeStream {
       if (batch.size() == 0) {
         break;
       }
-      sendBatch(batch);
+      sendBatch();
       hasSent = true;
     }
     return hasSent;
@@ -284,9 +293,13 @@ final class NodeStream {
     if (listener.beginSend(call, nowNanos)) {
       // Many large steps in one pass must not exceed the size limit of a message.
       // A large call has its own batch, so that its upload can be cancelled when it ends.
-      if (batch.size() > 0
-          && Math.max(batch.size(), call.getRequestSize()) >= Batcher.TARGET_MESSAGE_BYTES) {
-        sendBatch(batch);
+      if (templateIndexes.size() == RequestTemplate.MAX_COUNT_PER_BATCH
+          || (batch.size() > 0
+              && Math.max(batch.size(), call.getRequestSize()) >= Batcher.TARGET_MESSAGE_BYTES)) {
+        sendBatch();
+      }
+      if (!acceptsTemplates()) {
+        call.expandTemplate();
       }
       if (call.mayAwaitTick && isTicked != (call.tickMs > 0) && getMaxTickMs() > 0) {
         isTicked = !isTicked;
@@ -295,8 +308,24 @@ final class NodeStream {
       recordInFlight(call);
       sentCount++;
       call.batchNumber = sentBatchCount + 1;
-      StreamWire.addRequest(batch, calls.add(call), call.encodeForSend(nowNanos));
+      RequestTemplate template = call.getTemplate();
+      if (template == null) {
+        StreamWire.addRequest(batch, calls.add(call), call.encodeForSend(nowNanos));
+      } else {
+        StreamWire.addTemplatedRequest(
+            batch, calls.add(call), getOrAddTemplateIndex(template), call.encodeForSend(nowNanos));
+      }
     }
+  }
+
+  private int getOrAddTemplateIndex(RequestTemplate template) {
+    Integer index = templateIndexes.get(template);
+    if (index == null) {
+      index = templateIndexes.size();
+      templateIndexes.put(template, index);
+      StreamWire.addTemplate(batch, template);
+    }
+    return index;
   }
 
   /** Widens the bounds that let most ticks skip the scan of the calls in flight. */
@@ -314,10 +343,15 @@ final class NodeStream {
   }
 
   private void sendPing() {
-    sendBatch(new WireWriter(0));
+    send(new WireWriter(0));
   }
 
-  private void sendBatch(WireWriter requests) {
+  private void sendBatch() {
+    templateIndexes.clear();
+    send(batch);
+  }
+
+  private void send(WireWriter requests) {
     sentBatchCount++;
     requests.sendTo(sender);
   }
@@ -380,7 +414,7 @@ final class NodeStream {
     private void deliverReply(int index, long nowNanos) {
       Call call = calls.get(replies.getTag(index));
       // If decoding throws, the call stays in the table, and fails with the stream.
-      Reply reply = call == null ? null : replies.decodeReply(index, call.id);
+      Reply reply = call == null ? null : replies.decodeReply(index, call.id, call.getTemplate());
       calls.freeTag(replies.getTag(index));
       if (call != null) {
         roundTrip.addSample(nowNanos - call.sendNanos);

@@ -15,6 +15,7 @@ import io.twofold.api.TopologyProtos;
 import io.twofold.api.v1.Proto;
 import io.twofold.api.v1.TwofoldGrpc;
 import io.twofold.api.wire.ReplyWire;
+import io.twofold.api.wire.RequestTemplate;
 import io.twofold.api.wire.RequestView;
 import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
@@ -83,6 +84,12 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
 
   volatile List<String> shardWarnings = List.of();
 
+  /** Whether each new stream accepts templates, which release 0.7.0 does not. */
+  volatile boolean acceptsTemplates;
+
+  final AtomicInteger templatedRequestCount = new AtomicInteger();
+
+  volatile int maxTemplateCount;
   volatile long initialRequestLimit;
   volatile List<Integer> advertisedPorts;
   volatile String advertisedHost = HOST;
@@ -250,6 +257,9 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
         Proto.ReplyBatch.newBuilder().setRequestLimit(initialRequestLimit);
     IntStream.range(leaderlessShardCount, shardCount)
         .forEach(greeting.getLeadershipBuilder()::addCoordinatorShards);
+    if (acceptsTemplates) {
+      greeting.getCapabilitiesBuilder().setAcceptsTemplates(true);
+    }
     stream.send(greeting);
     return stream;
   }
@@ -295,13 +305,13 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
 
     @Override
     public void onNext(Proto.RequestBatch batch) {
+      maxTemplateCount = Math.max(maxTemplateCount, batch.getTemplatesCount());
       if (batch.getRequestsCount() == 0) {
         pingCount.incrementAndGet();
         send(Proto.ReplyBatch.newBuilder());
       }
       for (Proto.TaggedRequest tagged : batch.getRequestsList()) {
-        byte[] bytes = tagged.getRequest().toByteArray();
-        Request request = RequestView.open(bytes).toRequest();
+        Request request = decodeRequest(batch, tagged);
         received.add(request);
         script
             .apply(request)
@@ -314,6 +324,16 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
                                     .setTag(tagged.getTag())
                                     .setReply(ReplyWire.toProto(reply)))));
       }
+    }
+
+    private Request decodeRequest(Proto.RequestBatch batch, Proto.TaggedRequest tagged) {
+      if (!tagged.hasTemplatedRequest()) {
+        return RequestView.open(tagged.getRequest().toByteArray()).toRequest();
+      }
+      templatedRequestCount.incrementAndGet();
+      RequestTemplate template =
+          new RequestTemplate(batch.getTemplates(tagged.getTemplateIndex()).toByteArray());
+      return RequestView.open(tagged.getTemplatedRequest().toByteArray(), template).toRequest();
     }
 
     @Override

@@ -38,7 +38,8 @@ class UnsentCallsTest {
 
   private Call addCall(String id, int timeoutHours) {
     Call call =
-        new Call(new Request.OneShot(id, List.of()), id, 0, Duration.ofHours(timeoutHours), null);
+        new Call(
+            new Request.OneShot(id, List.of()), id, 0, Duration.ofHours(timeoutHours), null, false);
     calls.add(call);
     return call;
   }

@@ -1,7 +1,9 @@
 package io.twofold.simulator;
 
+import io.twofold.api.wire.TemplateEncoder;
 import io.twofold.checker.workload.Scheduler;
 import io.twofold.coordinator.gateway.CallService;
+import io.twofold.coordinator.gateway.ClientCall;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -39,12 +41,35 @@ final class SimulatedClient implements TransactionService, Scheduler {
     timeline.log("request %d to %s: %s", requestNumber, gateway, request);
     CallService service = gateway.node().transactions();
     boolean isSampled = requestNumber % TRACE_INTERVAL == 0 && !(request instanceof Request.Begin);
-    return (isSampled ? SimulatedTracer.submitSampled(service, request) : service.submit(request))
+    return (isSampled
+            ? SimulatedTracer.submitSampled(service, request)
+            : submitUnsampled(service, request, requestNumber))
         .thenApply(
             reply -> {
               timeline.log("reply %d: %s", requestNumber, reply);
               return reply;
             });
+  }
+
+  /** Sends every second one-shot transaction with a template. */
+  private static CompletableFuture<Reply> submitUnsampled(
+      CallService service, Request request, long requestNumber) {
+    TemplateEncoder.Encoding encoding =
+        requestNumber % 2 == 1 && request instanceof Request.OneShot oneShot
+            ? TemplateEncoder.tryEncode(oneShot, /* skipsRareShapes= */ false)
+            : null;
+    if (encoding == null) {
+      return service.submit(request);
+    }
+    CompletableFuture<Reply> future = new CompletableFuture<>();
+    service.start(
+        new ClientCall(encoding.request(), encoding.template(), null) {
+          @Override
+          protected void onReply(Reply reply) {
+            future.complete(reply);
+          }
+        });
+    return future;
   }
 
   @Override

@@ -112,7 +112,9 @@ final class StubNodes implements AutoCloseable {
       public void onNext(InputStream requests) {
         WireWriter replies = new WireWriter(1024);
         StreamWire.visitRequests(
-            requests, inputBuffer, (tag, _, _, _) -> StreamWire.addReply(replies, tag, COMMITTED));
+            requests,
+            inputBuffer,
+            (tag, _, _, _, _) -> StreamWire.addReply(replies, tag, COMMITTED));
         thread.schedule(() -> replies.sendTo(sender), delayMs, TimeUnit.MILLISECONDS);
       }
 

@@ -115,6 +115,11 @@ public final class DocumentOperationView implements OperationView {
   }
 
   @Override
+  public boolean isScan() {
+    return kind == Kind.SCAN;
+  }
+
+  @Override
   public StoreName getStoreName() {
     return StoreName.ofCollection(collection.toString());
   }
@@ -204,12 +209,12 @@ public final class DocumentOperationView implements OperationView {
           collection.read(reader);
           hasCollection = true;
         }
-        case DocumentOperationWire.KEY -> key.read();
+        case DocumentOperationWire.KEY -> key.readPlaceholder();
         case DocumentOperationWire.PATH -> {
           path.read(reader);
           hasPath = true;
         }
-        case DocumentOperationWire.JSON -> json.read();
+        case DocumentOperationWire.JSON -> json.readPlaceholder();
         case DocumentOperationWire.CREATE -> create = reader.readBoolean();
         case DocumentOperationWire.FOR_UPDATE -> forUpdate = reader.readBoolean();
         case DocumentOperationWire.EXISTS -> exists = reader.readBoolean();

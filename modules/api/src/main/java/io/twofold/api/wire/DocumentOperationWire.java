@@ -116,9 +116,9 @@ final class DocumentOperationWire {
       @Nullable String json) {
     int start = writer.beginMessage(kind);
     writer.writeString(COLLECTION, operation.collection());
-    writer.writeString(KEY, operation.key());
+    writer.writeTextArgument(KEY, operation.key());
     writer.writeString(PATH, path);
-    writer.writeString(JSON, json);
+    writer.writeTextArgument(JSON, json);
     return start;
   }
 }

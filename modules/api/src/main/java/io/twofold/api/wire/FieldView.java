@@ -8,7 +8,7 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** A reusable view of a {@code Field}. An int64 or a string becomes an object only on demand. */
-public final class FieldView {
+public final class FieldView extends Placeholder {
   private static final int INT64 = Proto.Value.INT64_VALUE_FIELD_NUMBER;
   private static final int STRING = Proto.Value.STRING_VALUE_FIELD_NUMBER;
 
@@ -80,7 +80,10 @@ public final class FieldView {
           name.read(reader);
           hasName = true;
         }
-        case Proto.Field.VALUE_FIELD_NUMBER -> readValue(reader);
+        case Proto.Field.VALUE_FIELD_NUMBER -> {
+          reader.recordPlaceholder(this);
+          readArgument(reader);
+        }
         default -> throw reader.createUnknownFieldException("Field");
       }
     }
@@ -88,9 +91,11 @@ public final class FieldView {
     name.clearUnless(hasName);
   }
 
-  private void readValue(WireReader reader) throws IOException {
+  @Override
+  void readArgument(WireReader reader) throws IOException {
     kind = 0;
     value = null;
+    convertedValue = null;
     int limit = reader.beginMessage();
     for (int field; (field = reader.nextField()) != 0; ) {
       kind = field;

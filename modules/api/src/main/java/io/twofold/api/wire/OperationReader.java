@@ -47,14 +47,22 @@ final class OperationReader {
 
   /** Reads the operation whose tag the reader has just read. */
   OperationView read() throws IOException {
+    return read(true);
+  }
+
+  /** Like {@link #read()}, into a view that no later operation reuses. */
+  OperationView readIntoNewView() throws IOException {
+    return read(false);
+  }
+
+  private OperationView read(boolean reusesView) throws IOException {
     int outerLimit = reader.beginMessage();
     int kind = reader.readKind("Operation");
     if (kind > Proto.Operation.DOCUMENT_SCAN_FIELD_NUMBER) {
       throw reader.createUnknownFieldException("Operation");
     }
     int limit = reader.beginMessage();
-    int nameHash = reader.getRemainingBytes() > MAX_KEYED_BYTES ? 0 : reader.hashNextField();
-    OperationView operation = getView(nameHash << Byte.SIZE | kind, kind);
+    OperationView operation = reusesView ? getView(kind) : createView(kind);
     int fieldMask =
         operation instanceof RowOperationView row
             ? row.read(reader)
@@ -67,22 +75,26 @@ final class OperationReader {
     return operation;
   }
 
-  private OperationView getView(int key, int kind) {
+  private OperationView getView(int kind) {
+    int nameHash = reader.getRemainingBytes() > MAX_KEYED_BYTES ? 0 : reader.hashNextField();
+    int key = nameHash << Byte.SIZE | kind;
     for (int index = 0; index < MAX_VIEWS; index++) {
       OperationView view = views[index];
       if (view != null && keys[index] == key) {
         return view;
       }
     }
-    int documentKind = kind - Proto.Operation.DOCUMENT_GET_FIELD_NUMBER;
-    OperationView view =
-        documentKind < 0
-            ? new RowOperationView(
-                RowOperationView.KINDS[kind - Proto.Operation.ROW_GET_FIELD_NUMBER])
-            : new DocumentOperationView(reader, DocumentOperationView.KINDS[documentKind]);
+    OperationView view = createView(kind);
     keys[nextEvictedIndex] = key;
     views[nextEvictedIndex] = view;
     nextEvictedIndex = (nextEvictedIndex + 1) % MAX_VIEWS;
     return view;
+  }
+
+  private OperationView createView(int kind) {
+    int documentKind = kind - Proto.Operation.DOCUMENT_GET_FIELD_NUMBER;
+    return documentKind < 0
+        ? new RowOperationView(RowOperationView.KINDS[kind - Proto.Operation.ROW_GET_FIELD_NUMBER])
+        : new DocumentOperationView(reader, DocumentOperationView.KINDS[documentKind]);
   }
 }

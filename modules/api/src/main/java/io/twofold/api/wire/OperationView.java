@@ -8,6 +8,8 @@ import io.twofold.model.StoreName;
 public sealed interface OperationView permits RowOperationView, DocumentOperationView {
   boolean isWrite();
 
+  boolean isScan();
+
   /** Returns whether it has an expression, a condition, or an option of {@code row.add}. */
   boolean hasRules();
 

@@ -19,6 +19,9 @@ public final class ReplyBatchView {
   private static final byte[] NO_BYTES = {};
   private static final int INTS_PER_REPLY = 3;
 
+  /** The offset for a committed tag. */
+  private static final int NO_REPLY = -1;
+
   private final WireReader reader = new WireReader();
   private byte[] bytes = NO_BYTES;
 
@@ -43,6 +46,8 @@ public final class ReplyBatchView {
       for (int field; (field = reader.nextField()) != 0; ) {
         switch (field) {
           case ENTRIES -> readEntry();
+          case Proto.ReplyBatch.COMMITTED_TAGS_FIELD_NUMBER ->
+              addEntry(Math.toIntExact(reader.readLong()), NO_REPLY, 0);
           case Proto.ReplyBatch.LEADERSHIP_FIELD_NUMBER ->
               leadership = Proto.Leadership.parseFrom(reader.readBytes());
           case Proto.ReplyBatch.CAPABILITIES_FIELD_NUMBER ->
@@ -89,9 +94,19 @@ public final class ReplyBatchView {
     return entries[index * INTS_PER_REPLY];
   }
 
-  /** Decodes a reply. It repeats its request's id, so a known {@code requestId} saves a string. */
-  public Reply decodeReply(int index, @Nullable String requestId) {
+  /**
+   * Decodes a reply. It repeats its request's id, so a known {@code requestId} saves a string.
+   * {@code template} is that of the request.
+   */
+  public Reply decodeReply(
+      int index, @Nullable String requestId, @Nullable RequestTemplate template) {
     int entry = index * INTS_PER_REPLY;
+    if (entries[entry + 1] == NO_REPLY) {
+      if (template == null) {
+        throw WireReader.malformed("committed_tags has the tag of a request without a template");
+      }
+      return ReplyWire.createCommitReply(requestId, template.getOperationCount());
+    }
     try {
       return ReplyWire.read(reader.wrap(bytes, entries[entry + 1], entries[entry + 2]), requestId);
     } catch (IOException e) {
@@ -101,7 +116,7 @@ public final class ReplyBatchView {
 
   private void readEntry() throws IOException {
     int tag = 0;
-    int offset = -1;
+    int offset = NO_REPLY;
     int length = 0;
     int limit = reader.beginMessage();
     for (int field; (field = reader.nextField()) != 0; ) {
@@ -115,9 +130,13 @@ public final class ReplyBatchView {
       }
     }
     reader.endMessage(limit);
-    if (offset < 0) {
+    if (offset == NO_REPLY) {
       throw new IOException("TaggedReply has no reply");
     }
+    addEntry(tag, offset, length);
+  }
+
+  private void addEntry(int tag, int offset, int length) {
     int entry = replyCount++ * INTS_PER_REPLY;
     if (entry == entries.length) {
       entries = Arrays.copyOf(entries, 2 * entry);

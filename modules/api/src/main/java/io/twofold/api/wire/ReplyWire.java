@@ -37,7 +37,9 @@ public final class ReplyWire {
 
   /** The results of so many writes, at that index. */
   private static final List<List<Result>> EMPTY_RESULTS =
-      IntStream.range(0, 17).mapToObj(count -> Collections.nCopies(count, Result.NONE)).toList();
+      IntStream.rangeClosed(0, RequestTemplate.MAX_OPERATIONS)
+          .mapToObj(count -> Collections.nCopies(count, Result.NONE))
+          .toList();
 
   private ReplyWire() {}
 
@@ -89,6 +91,12 @@ public final class ReplyWire {
     for (int index = 0; index < operationCount; index++) {
       writer.endMessage(writer.beginMessage(RESULTS_FIELD_NUMBER));
     }
+  }
+
+  /** Returns the reply that {@link #writeCommit} writes for a templated request. */
+  static Reply createCommitReply(@Nullable String id, int operationCount) {
+    return new Reply(
+        id, Status.COMMITTED, EMPTY_RESULTS.get(operationCount), null, false, false, null, null);
   }
 
   /** Reads a reply. Its id, if it has one, is taken to be {@code requestId} unless that is null. */

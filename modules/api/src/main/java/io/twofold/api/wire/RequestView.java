@@ -45,6 +45,12 @@ public final class RequestView {
 
   private static final int MAX_DECODED_BYTES = 256;
 
+  private static final int TEMPLATED_FIELD_MASK =
+      1 << RequestWire.ID
+          | 1 << RequestWire.OPERATIONS
+          | 1 << RequestWire.TIMEOUT_MS
+          | 1 << RequestWire.TRACE_PARENT;
+
   private static final Kind[] KINDS = Kind.values();
   private static final KnownFields REQUEST_FIELDS = new KnownFields(Proto.Request.getDescriptor());
   private static final KnownFields OPERATION_FIELDS =
@@ -53,6 +59,8 @@ public final class RequestView {
 
   private final WireReader reader = new WireReader();
   private final OperationReader operationReader = new OperationReader(reader, OPERATION_FIELDS);
+  private final TemplateViews templateViews = new TemplateViews(reader, operationReader);
+  private @Nullable RequestTemplate template;
   private final TextView id = new TextView(reader);
   private int kindIndex;
   private int timeoutMs;
@@ -73,8 +81,14 @@ public final class RequestView {
 
   /** Returns a view that is valid until the thread opens another. */
   public static RequestView open(byte[] bytes) {
+    return open(bytes, null);
+  }
+
+  /** With a {@code template}, {@code bytes} are a {@code TemplatedRequest}. */
+  public static RequestView open(byte[] bytes, @Nullable RequestTemplate template) {
     RequestView view = bytes.length <= MAX_REUSED_BYTES ? VIEWS.get() : new RequestView();
     try {
+      view.template = template;
       view.read(bytes);
       return view;
     } catch (IOException e) {
@@ -144,7 +158,7 @@ public final class RequestView {
   }
 
   public int getByteCount() {
-    return reader.getBytes().length;
+    return reader.getBytes().length + (template == null ? 0 : template.getByteCount());
   }
 
   public int getOperationCount() {
@@ -152,8 +166,12 @@ public final class RequestView {
   }
 
   public OperationView readOperation(int index) {
-    reader.seek(operationStarts[Objects.checkIndex(index, operationCount)]);
+    int start = operationStarts[Objects.checkIndex(index, operationCount)];
     try {
+      if (template != null) {
+        return templateViews.readOperation(template, index, start);
+      }
+      reader.seek(start);
       reader.nextField();
       return operationReader.read();
     } catch (IOException e) {
@@ -171,9 +189,21 @@ public final class RequestView {
     if (operation.hasRules()
         || (operation instanceof RowOperationView row && row.isChangedByConversion())) {
       RequestWire.writeOperations(writer, List.of(operation.toPlainOperation()));
+    } else if (template != null) {
+      expandOperation(template, index, writer);
     } else {
       int start = operationStarts[index];
       writer.writeFields(reader.getBytes(), start, reader.getPosition() - start);
+    }
+  }
+
+  private void expandOperation(RequestTemplate source, int index, WireWriter writer) {
+    try {
+      reader.seek(operationStarts[index]);
+      reader.nextField();
+      source.expandOperation(index, reader, writer);
+    } catch (IOException e) {
+      throw WireReader.malformed(e);
     }
   }
 
@@ -214,7 +244,7 @@ public final class RequestView {
 
   /** Checks every operation, and keeps their objects only for a small request. */
   private List<Operation> decodeOperations() {
-    boolean isSmall = getByteCount() <= MAX_DECODED_BYTES;
+    boolean isSmall = template != null || getByteCount() <= MAX_DECODED_BYTES;
     List<Operation> operations = new ArrayList<>();
     for (int index = 0; index < operationCount; index++) {
       Operation operation = readOperation(index).toOperation();
@@ -245,12 +275,26 @@ public final class RequestView {
     kindIndex = Math.min(field, KINDS.length) - 1;
     Kind kind = kind();
     int limit = reader.beginMessage();
-    if (kind == Kind.FEED) {
+    if (template != null) {
+      requireTemplateFields(
+          template, field == Proto.TemplatedRequest.TRANSACT_FIELD_NUMBER ? readFields() : -1);
+    } else if (kind == Kind.FEED) {
       feedRequest = FeedWire.readRequest(reader, field);
     } else {
       REQUEST_FIELDS.requireFields(field, readFields());
     }
     reader.endKind(limit, "Request");
+  }
+
+  private void requireTemplateFields(RequestTemplate source, int fieldMask) {
+    if ((fieldMask & ~TEMPLATED_FIELD_MASK) != 0) {
+      throw WireReader.malformed("TemplatedRequest has an unknown field");
+    }
+    if (operationCount != source.getOperationCount()) {
+      throw WireReader.malformed(
+          "the request has Arguments for %d operations, and its template has %d"
+              .formatted(operationCount, source.getOperationCount()));
+    }
   }
 
   /** Returns a bit for the number of each field that was present. */

@@ -143,17 +143,21 @@ public final class RequestWire {
     Iterator<Operation> iterator = operations.iterator();
     for (int index = 0; iterator.hasNext(); index++) {
       Operation operation = iterator.next();
-      int start = writer.beginMessage(OPERATIONS);
       try {
-        if (operation instanceof Operation.RowOperation row) {
-          RowOperationWire.write(writer, row);
-        } else {
-          DocumentOperationWire.write(writer, (Operation.DocumentOperation) operation);
-        }
+        writeOperation(writer, operation);
       } catch (TwofoldException e) {
         throw e.withOperationIndex(index);
       }
-      writer.endMessage(start);
     }
+  }
+
+  static void writeOperation(WireWriter writer, Operation operation) {
+    int start = writer.beginMessage(OPERATIONS);
+    if (operation instanceof Operation.RowOperation row) {
+      RowOperationWire.write(writer, row);
+    } else {
+      DocumentOperationWire.write(writer, (Operation.DocumentOperation) operation);
+    }
+    writer.endMessage(start);
   }
 }

@@ -128,6 +128,11 @@ public final class RowOperationView implements OperationView {
   }
 
   @Override
+  public boolean isScan() {
+    return kind == Kind.SCAN;
+  }
+
+  @Override
   public StoreName getStoreName() {
     return StoreName.ofTable(table.toString());
   }

@@ -31,6 +31,11 @@ final class RowOperationWire {
 
   private RowOperationWire() {}
 
+  /** Returns whether {@code field} is a repeated {@code Field}. */
+  static boolean hasColumns(int field) {
+    return field == KEY || field == VALUES || field == LOWER_BOUND || field == UPPER_BOUND;
+  }
+
   /** Writes the fields of an {@code Operation}. */
   static void write(WireWriter writer, Operation.RowOperation operation) {
     int start;

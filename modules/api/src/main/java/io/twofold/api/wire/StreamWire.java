@@ -10,6 +10,8 @@ import io.twofold.model.TwofoldException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +33,15 @@ public final class StreamWire {
   static final int ENTRIES = 1;
   static final int TAG = 1;
   static final int PAYLOAD = 2;
+  private static final int TEMPLATED_PAYLOAD = Proto.TaggedRequest.TEMPLATED_REQUEST_FIELD_NUMBER;
+  private static final int TEMPLATE_INDEX = Proto.TaggedRequest.TEMPLATE_INDEX_FIELD_NUMBER;
+  private static final int TEMPLATES = Proto.RequestBatch.TEMPLATES_FIELD_NUMBER;
 
   /** Receives each request of a batch undecoded, so that each can be INVALID by itself. */
   public interface RequestVisitor {
-    void onRequest(long tag, byte[] batch, int offset, int length);
+    /** With a {@code template}, the request is a {@code TemplatedRequest}. */
+    void onRequest(
+        long tag, @Nullable RequestTemplate template, byte[] batch, int offset, int length);
 
     default void onTickChange(boolean isTicked) {}
   }
@@ -50,6 +57,28 @@ public final class StreamWire {
             + CodedOutputStream.computeByteArraySize(PAYLOAD, encodedRequest));
     batch.writeVarint(TAG, tag);
     batch.writeBytes(PAYLOAD, encodedRequest);
+  }
+
+  /** Adds a template, which gets the next index of the batch. */
+  public static void addTemplate(WireWriter batch, RequestTemplate template) {
+    batch.writeBytes(TEMPLATES, template.bytes);
+  }
+
+  public static void addTemplatedRequest(
+      WireWriter batch, int tag, int templateIndex, byte[] templatedRequest) {
+    batch.beginMessage(
+        ENTRIES,
+        CodedOutputStream.computeUInt32Size(TAG, tag)
+            + CodedOutputStream.computeUInt32Size(TEMPLATE_INDEX, templateIndex)
+            + CodedOutputStream.computeByteArraySize(TEMPLATED_PAYLOAD, templatedRequest));
+    batch.writeVarint(TAG, tag);
+    batch.writeVarint(TEMPLATE_INDEX, templateIndex);
+    batch.writeBytes(TEMPLATED_PAYLOAD, templatedRequest);
+  }
+
+  /** Like {@link #addCommit}, for a templated request. */
+  public static void addCommittedTag(WireWriter batch, long tag) {
+    batch.writeVarint(Proto.ReplyBatch.COMMITTED_TAGS_FIELD_NUMBER, tag);
   }
 
   public static void addTickChange(WireWriter batch, boolean isTicked) {
@@ -103,6 +132,8 @@ public final class StreamWire {
   public static int visitRequests(InputStream message, byte[] buffer, RequestVisitor visitor) {
     Content content = readMessage(message, buffer);
     byte[] batch = content.array();
+    List<RequestTemplate> templates =
+        WireReader.decode(batch, 0, content.length(), StreamWire::readTemplates);
     return WireReader.decode(
         batch,
         0,
@@ -110,7 +141,8 @@ public final class StreamWire {
         reader -> {
           for (int field; (field = reader.nextField()) != 0; ) {
             switch (field) {
-              case ENTRIES -> visitRequest(reader, batch, visitor);
+              case ENTRIES -> visitRequest(reader, templates, visitor);
+              case TEMPLATES -> reader.skipMessage();
               case Proto.RequestBatch.IS_TICKED_FIELD_NUMBER ->
                   visitor.onTickChange(reader.readLong() != 0);
               default -> throw reader.createUnknownFieldException("RequestBatch");
@@ -120,16 +152,36 @@ public final class StreamWire {
         });
   }
 
-  private static void visitRequest(WireReader reader, byte[] batch, RequestVisitor visitor)
+  private static List<RequestTemplate> readTemplates(WireReader reader) throws IOException {
+    List<RequestTemplate> templates = new ArrayList<>();
+    for (int field; (field = reader.nextField()) != 0; ) {
+      if (field != TEMPLATES) {
+        reader.skipField();
+      } else if (templates.size() < RequestTemplate.MAX_COUNT_PER_BATCH) {
+        templates.add(new RequestTemplate(reader.readBytes()));
+      } else {
+        throw WireReader.malformed(
+            "a batch has more than " + RequestTemplate.MAX_COUNT_PER_BATCH + " templates");
+      }
+    }
+    return templates;
+  }
+
+  private static void visitRequest(
+      WireReader reader, List<RequestTemplate> templates, RequestVisitor visitor)
       throws IOException {
     long tag = 0;
     int offset = 0;
     int length = 0;
+    boolean isTemplated = false;
+    int templateIndex = 0;
     int limit = reader.beginMessage();
     for (int field; (field = reader.nextField()) != 0; ) {
       switch (field) {
         case TAG -> tag = reader.readLong();
-        case PAYLOAD -> {
+        case TEMPLATE_INDEX -> templateIndex = reader.readInt();
+        case PAYLOAD, TEMPLATED_PAYLOAD -> {
+          isTemplated = field == TEMPLATED_PAYLOAD;
           length = reader.skipMessage();
           offset = reader.getPosition() - length;
         }
@@ -137,7 +189,20 @@ public final class StreamWire {
       }
     }
     reader.endMessage(limit);
-    visitor.onRequest(tag, batch, offset, length);
+    if (isTemplated && (templateIndex < 0 || templateIndex >= templates.size())) {
+      throw WireReader.malformed(
+          "template_index is "
+              + templateIndex
+              + " in a batch of "
+              + templates.size()
+              + " templates");
+    }
+    if (isTemplated && length > RequestTemplate.MAX_REQUEST_BYTES) {
+      throw WireReader.malformed(
+          "templated_request exceeds " + RequestTemplate.MAX_REQUEST_BYTES + " bytes");
+    }
+    visitor.onRequest(
+        tag, isTemplated ? templates.get(templateIndex) : null, reader.getBytes(), offset, length);
   }
 
   /** Returns a part of {@code buffer}, or a whole new array if the message does not fit that. */

@@ -6,7 +6,7 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** A reusable view of a string field's valid UTF-8. An absent field is empty. */
-public final class TextView {
+public final class TextView extends Placeholder {
   private final WireReader reader;
 
   /** 0 while the field is absent. */
@@ -46,6 +46,17 @@ public final class TextView {
   void clear() {
     offset = 0;
     length = 0;
+  }
+
+  /** Like {@link #read}, for a field that a template leaves to each request. */
+  void readPlaceholder() throws IOException {
+    reader.recordPlaceholder(this);
+    read();
+  }
+
+  @Override
+  void readArgument(WireReader source) throws IOException {
+    read();
   }
 
   void read() throws IOException {

@@ -55,12 +55,7 @@ public final class ValueWire {
 
     @Override
     public void accept(String name, Value value) {
-      int fieldStart = writer.beginMessage(field);
-      writer.writeString(Proto.Field.NAME_FIELD_NUMBER, name);
-      int valueStart = writer.beginMessage(Proto.Field.VALUE_FIELD_NUMBER);
-      writeValue(writer, value);
-      writer.endMessage(valueStart);
-      writer.endMessage(fieldStart);
+      writer.writeColumn(field, name, value);
     }
   }
 
@@ -104,6 +99,12 @@ public final class ValueWire {
 
   static TwofoldException createDuplicateException(String name) {
     return WireReader.malformed("column " + name + " is given twice");
+  }
+
+  static void writeValue(WireWriter writer, int field, Value value) {
+    int start = writer.beginMessage(field);
+    writeValue(writer, value);
+    writer.endMessage(start);
   }
 
   private static void writeValue(WireWriter writer, Value value) {

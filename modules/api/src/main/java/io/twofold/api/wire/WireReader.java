@@ -13,6 +13,8 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads protobuf fields in place, and checks the wire type of each. */
 final class WireReader {
@@ -41,6 +43,15 @@ final class WireReader {
 
   /** Up to release 0.6.0 a string column took an invalid decimal, date or uuid as its text. */
   boolean isReadingFeed;
+
+  /** While a template is parsed, collects its placeholders in wire order. */
+  @Nullable List<Placeholder> placeholders;
+
+  void recordPlaceholder(Placeholder placeholder) {
+    if (placeholders != null) {
+      placeholders.add(placeholder);
+    }
+  }
 
   WireReader wrap(byte[] newBytes, int offset, int length) {
     bytes = newBytes;
@@ -246,8 +257,12 @@ final class WireReader {
     return Arrays.copyOfRange(bytes, position - length, position);
   }
 
-  /** Skips a field of a reply, which a newer node may have added. */
+  /** Skips a field of any type, such as one that a newer node has added to a reply. */
   void skipField() throws IOException {
+    if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
+      skipMessage();
+      return;
+    }
     CodedInputStream rest = openRest();
     rest.skipField(tag);
     position += rest.getTotalBytesRead();

@@ -6,7 +6,9 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import io.grpc.stub.StreamObserver;
 import io.twofold.api.Batcher;
+import io.twofold.api.v1.Proto;
 import io.twofold.model.Limits;
+import io.twofold.model.Value;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Writes protobuf fields in one pass. The library's writer needs each message's size in advance;
  * this one fills it in afterwards.
  */
-public final class WireWriter {
+public sealed class WireWriter permits TemplateEncoder {
   private static final int MAX_HEADER_BYTES = 16;
 
   /** For a longer string the JDK's encoder is as fast, and needs no second pass beyond ASCII. */
@@ -151,6 +153,21 @@ public final class WireWriter {
       }
       writeBytes(field, bytes);
     }
+  }
+
+  /**
+   * Like {@link #writeString}, for a field that a {@link RequestTemplate} leaves to each request.
+   */
+  void writeTextArgument(int field, @Nullable String text) {
+    writeString(field, text);
+  }
+
+  /** Writes one {@code Field}. */
+  void writeColumn(int field, String name, Value value) {
+    int start = beginMessage(field);
+    writeString(Proto.Field.NAME_FIELD_NUMBER, name);
+    ValueWire.writeValue(this, Proto.Field.VALUE_FIELD_NUMBER, value);
+    endMessage(start);
   }
 
   /** Writes {@code text} without a temporary array, or returns false unless it is ASCII. */

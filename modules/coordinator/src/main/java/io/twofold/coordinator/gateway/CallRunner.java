@@ -186,7 +186,7 @@ final class CallRunner {
 
   /** Reserves what binding adds to the request's own bytes, which its port has reserved (R31). */
   private void reserveExpansion(ClientCall call, boolean isStep, long partBytes) {
-    long expansionBytes = partBytes - call.getEncodedRequest().length;
+    long expansionBytes = partBytes - call.getRequestBytes();
     if (!call.tryReserveExpansion(context.budgets(), expansionBytes)) {
       // To a step, RETRY would say that its attempt has ended (R14).
       throw new TwofoldException(

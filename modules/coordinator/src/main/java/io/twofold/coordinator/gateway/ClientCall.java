@@ -2,6 +2,7 @@ package io.twofold.coordinator.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.api.wire.RequestTemplate;
 import io.twofold.api.wire.RequestView;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class ClientCall extends RoutedCall {
   private final byte[] encodedRequest;
+  private final @Nullable RequestTemplate template;
   private boolean isBatched;
   private boolean isPreemptible;
   private long ownerId;
@@ -86,11 +88,16 @@ public abstract class ClientCall extends RoutedCall {
 
   /** {@code encodedRequest} is the message {@code Request}, which may be malformed. */
   protected ClientCall(byte[] encodedRequest) {
-    this.encodedRequest = encodedRequest;
+    this(encodedRequest, null, null);
   }
 
-  /** Creates a call whose port has reserved {@code encodedRequest} in {@code memory}. */
-  protected ClientCall(byte[] encodedRequest, RequestMemory memory) {
+  /**
+   * Creates a call whose port has reserved {@code encodedRequest} in {@code memory}, if there is
+   * one. With a {@code template}, that is a {@code TemplatedRequest}.
+   */
+  protected ClientCall(
+      byte[] encodedRequest, @Nullable RequestTemplate template, @Nullable RequestMemory memory) {
+    this.template = template;
     this.encodedRequest = encodedRequest;
     this.memory = memory;
   }
@@ -158,8 +165,18 @@ public abstract class ClientCall extends RoutedCall {
     decoder.run();
   }
 
+  /** Returns the wire bytes, which {@link #openRequest} reads even if the call is templated. */
   public final byte[] getEncodedRequest() {
     return encodedRequest;
+  }
+
+  public final boolean isTemplated() {
+    return template != null;
+  }
+
+  /** Returns the size of the request, which counts its template as if no other shared that. */
+  public final int getRequestBytes() {
+    return encodedRequest.length + (template == null ? 0 : template.getByteCount());
   }
 
   /** Decodes the whole request, or throws an INVALID {@link TwofoldException}. */
@@ -323,8 +340,9 @@ public abstract class ClientCall extends RoutedCall {
     }
   }
 
-  final RequestView openRequest() {
-    return RequestView.open(encodedRequest);
+  /** Returns a view that is valid until the thread opens another. */
+  public final RequestView openRequest() {
+    return RequestView.open(encodedRequest, template);
   }
 
   final boolean isBatched() {

@@ -69,7 +69,7 @@ record FormerSchemaComparer(
       return List.of();
     }
     // The comparisons of one call cost at most as much as the largest request.
-    int maxCount = Math.max(1, Limits.MAX_REQUEST_BYTES / call.getEncodedRequest().length);
+    int maxCount = Math.max(1, Limits.MAX_REQUEST_BYTES / call.getRequestBytes());
     return FormerDefinitions.listCatalogs(catalog, listStores(call)).stream()
         .limit(maxCount)
         .toList();

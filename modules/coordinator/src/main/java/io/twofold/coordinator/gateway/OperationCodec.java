@@ -130,7 +130,7 @@ public final class OperationCodec {
       builder.endOperation(
           operation instanceof RowOperationView, operation.isWrite(), strongHashInput);
       onlyWrites &= operation.isWrite();
-      canJoinRowGroup &= operation.isWrite() || !isScan(operation);
+      canJoinRowGroup &= !operation.isScan();
       if (operation instanceof DocumentOperationView document) {
         int key = computeGroupKey(document);
         groupKey =
@@ -259,13 +259,6 @@ public final class OperationCodec {
     } catch (TwofoldException _) {
       return typedInput; // Its base64 is too large, so JSON cannot express the operation.
     }
-  }
-
-  private static boolean isScan(OperationView operation) {
-    return switch (operation) {
-      case RowOperationView row -> row.kind() == RowOperationView.Kind.SCAN;
-      case DocumentOperationView document -> document.kind() == DocumentOperationView.Kind.SCAN;
-    };
   }
 
   /** Writers of documents with equal group keys wait for each other, so collisions must be rare. */

@@ -46,6 +46,9 @@ final class WorkBuilder {
   private final ByteWriter strongHashHeader = new ByteWriter(8);
   private boolean hasStrongHash;
 
+  /** The part of {@link #fingerprintInputs} that {@link #strongHash} has consumed or replaced. */
+  private int strongHashOffset;
+
   private final ByteWriter commands = new ByteWriter(1024);
   private final ByteWriter parts = new ByteWriter(1024);
 
@@ -68,6 +71,7 @@ final class WorkBuilder {
     builder.fingerprintInputs.truncate(0);
     builder.fingerprintInputHash = null;
     builder.strongHash.reset();
+    builder.strongHashOffset = 0;
     builder.hasStrongHash = Feature.STRONG_FINGERPRINTS.isEnabledAt(clusterVersion);
     builder.commands.truncate(0);
     builder.commands.reserve(requestBytes);
@@ -128,13 +132,7 @@ final class WorkBuilder {
       routes.add((long) operation.getShardCode(index) << Integer.SIZE | indexAndFlag);
     }
     commandOffsets.add(commands.writeRaw(operation.commandWriter()).size());
-    addFingerprintInput(isRowOperation, operation.fingerprintInputWriter());
-    if (hasStrongHash) {
-      strongHashHeader.truncate(0);
-      strongHashHeader.writeBoolean(isRowOperation).writeVarint(strongHashInput.size());
-      strongHash.update(strongHashHeader.array(), 0, strongHashHeader.size());
-      strongHash.update(strongHashInput.array(), 0, strongHashInput.size());
-    }
+    addFingerprintInput(isRowOperation, operation.fingerprintInputWriter(), strongHashInput);
     writes |= isWrite;
     rowKeys.addOperation(operation);
     byte[] listCommand = operation.getProbeListCommand();
@@ -149,13 +147,38 @@ final class WorkBuilder {
     }
   }
 
-  /** Hashes a large meaning without copying it. */
-  private void addFingerprintInput(boolean isRowOperation, ByteWriter fingerprintInput) {
-    fingerprintInputs.writeBoolean(isRowOperation).writeVarint(fingerprintInput.size());
-    if (fingerprintInputs.size() + fingerprintInput.size() <= MAX_REUSED_BYTES) {
-      fingerprintInputs.writeRaw(fingerprintInput);
-      return;
+  /** Collects small meanings for one pass of each hash, and hashes a large one without a copy. */
+  @SuppressWarnings("ReferenceEquality") // Most operations have one writer for both hashes.
+  private void addFingerprintInput(
+      boolean isRowOperation, ByteWriter fingerprintInput, ByteWriter strongHashInput) {
+    boolean isSmall = fingerprintInputs.size() + fingerprintInput.size() <= MAX_REUSED_BYTES;
+    boolean isHashedApart = !isSmall || strongHashInput != fingerprintInput;
+    if (isHashedApart && hasStrongHash) {
+      updateStrongHash();
+      strongHashHeader.truncate(0);
+      strongHashHeader.writeBoolean(isRowOperation).writeVarint(strongHashInput.size());
+      strongHash.update(strongHashHeader.array(), 0, strongHashHeader.size());
+      strongHash.update(strongHashInput.array(), 0, strongHashInput.size());
     }
+    fingerprintInputs.writeBoolean(isRowOperation).writeVarint(fingerprintInput.size());
+    if (isSmall) {
+      fingerprintInputs.writeRaw(fingerprintInput);
+    } else {
+      hashLargeInput(fingerprintInput);
+    }
+    if (isHashedApart) {
+      strongHashOffset = fingerprintInputs.size();
+    }
+  }
+
+  private void updateStrongHash() {
+    if (hasStrongHash) {
+      strongHash.update(
+          fingerprintInputs.array(), strongHashOffset, fingerprintInputs.size() - strongHashOffset);
+    }
+  }
+
+  private void hashLargeInput(ByteWriter fingerprintInput) {
     if (fingerprintInputHash == null) {
       fingerprintInputHash = Hashing.xxh3_128().hashStream();
     }
@@ -198,6 +221,7 @@ final class WorkBuilder {
       Work.endPart(parts, partOffset);
     }
     commands.clear(2 * MAX_REUSED_BYTES);
+    updateStrongHash();
     byte[] weakHash =
         fingerprintInputHash == null
             ? computeWeakHash(fingerprintInputs.array(), fingerprintInputs.size())

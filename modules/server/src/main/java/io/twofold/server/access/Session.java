@@ -1,8 +1,10 @@
 package io.twofold.server.access;
 
 import io.twofold.api.Requests;
+import io.twofold.api.wire.RequestTemplate;
 import io.twofold.api.wire.RequestView;
 import io.twofold.api.wire.RequestWire;
+import io.twofold.api.wire.TemplateEncoder;
 import io.twofold.coordinator.gateway.CallBatch;
 import io.twofold.model.ArchiveService;
 import io.twofold.model.ArchiveStatus;
@@ -79,7 +81,13 @@ public final class Session {
   /** Decodes and submits a request. The future completes normally, with INVALID for bad input. */
   public CompletableFuture<Reply> submit(@Nullable String id, Supplier<Request> decoder) {
     try {
-      byte[] encoded = RequestWire.encode(decoder.get());
+      Request request = decoder.get();
+      TemplateEncoder.Encoding encoding =
+          request instanceof Request.OneShot oneShot ? TemplateEncoder.tryEncode(oneShot) : null;
+      if (encoding != null) {
+        return submitEncoded(encoding.request(), encoding.template());
+      }
+      byte[] encoded = RequestWire.encode(request);
       // A large request is bound in a task of its own, when its JSON is no longer reachable.
       return getLargeRequests().start(encoded.length, () -> submitEncoded(encoded));
     } catch (RuntimeException e) {
@@ -103,8 +111,13 @@ public final class Session {
 
   /** Like {@link #submit}, for the wire bytes of a request. */
   public CompletableFuture<Reply> submitEncoded(byte[] encodedRequest) {
+    return submitEncoded(encodedRequest, null);
+  }
+
+  private CompletableFuture<Reply> submitEncoded(
+      byte[] encodedRequest, @Nullable RequestTemplate template) {
     CompletableFuture<Reply> future = new CompletableFuture<>();
-    new SessionCall(this, encodedRequest) {
+    new SessionCall(this, encodedRequest, template) {
       @Override
       protected void sendReply(Reply reply) {
         future.complete(reply);
@@ -158,7 +171,7 @@ public final class Session {
 
   /** Returns false if it has refused {@code call}. */
   private boolean applyScope(SessionCall call, Scope scope) {
-    RequestView request = RequestView.open(call.getEncodedRequest());
+    RequestView request = call.openRequest();
     RequestView.Kind kind = request.kind();
     int operationCount = request.getOperationCount();
     call.setScope(scope);

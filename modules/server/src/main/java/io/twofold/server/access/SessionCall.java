@@ -1,5 +1,6 @@
 package io.twofold.server.access;
 
+import io.twofold.api.wire.RequestTemplate;
 import io.twofold.api.wire.RequestView;
 import io.twofold.coordinator.gateway.CallBatch;
 import io.twofold.coordinator.gateway.ClientCall;
@@ -31,8 +32,9 @@ public abstract class SessionCall extends ClientCall {
   private @Nullable Scope scope;
   private UnaryOperator<Reply> replyFilter = UnaryOperator.identity();
 
-  protected SessionCall(Session session, byte[] encodedRequest) {
-    super(encodedRequest, session.memory);
+  protected SessionCall(
+      Session session, byte[] encodedRequest, @Nullable RequestTemplate template) {
+    super(encodedRequest, template, session.memory);
     this.session = session;
     this.startNanos = session.getTimer().start();
   }

@@ -4,6 +4,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.twofold.api.Batcher;
 import io.twofold.api.v1.Proto;
+import io.twofold.api.wire.RequestTemplate;
 import io.twofold.api.wire.RequestWire;
 import io.twofold.api.wire.StreamWire;
 import io.twofold.api.wire.WireWriter;
@@ -136,23 +137,25 @@ final class RequestStream implements StreamObserver<InputStream>, StreamWire.Req
   }
 
   @Override
-  public void onRequest(long tag, byte[] requests, int offset, int length) {
+  public void onRequest(
+      long tag, @Nullable RequestTemplate template, byte[] requests, int offset, int length) {
     // Reading pauses at the limit, so only an oversize batch gets this far past it.
     if (inFlightCount + batchRefusalCount >= 2 * MAX_IN_FLIGHT_REQUESTS) {
       throw TwofoldException.invalid(
           ErrorCode.TOO_LARGE, "a batch has more than " + MAX_IN_FLIGHT_REQUESTS + " requests");
     }
     boolean startsTransaction = RequestWire.startsTransaction(requests, offset, length);
-    if (Refusals.isTooLarge(length) || !tryAdmit(length, startsTransaction)) {
+    int requestBytes = length + (template == null ? 0 : template.getByteCount());
+    if (Refusals.isTooLarge(requestBytes) || !tryAdmit(requestBytes, startsTransaction)) {
       batchRefusalCount++;
       window.onPassed();
-      StreamWire.addReply(batch, tag, createRefusal(length, !startsTransaction));
+      StreamWire.addReply(batch, tag, createRefusal(requestBytes, !startsTransaction));
       sendBatchIfFull();
       return;
     }
     inFlightCount++;
     byte[] request = Arrays.copyOfRange(requests, offset, offset + length);
-    StreamCall call = new StreamCall(this, tag, batchArrivalNanos, request);
+    StreamCall call = new StreamCall(this, tag, batchArrivalNanos, request, template);
     if (startsTransaction) {
       window.onQueued();
       scheduler.startTransaction(call);
@@ -288,7 +291,10 @@ final class RequestStream implements StreamObserver<InputStream>, StreamWire.Req
       sentShardIndexes = shardIndexes;
       StreamWire.addCapabilities(
           batch,
-          Proto.Capabilities.newBuilder().setMaxTickMs(scheduler.service.getMaxTickMs()).build());
+          Proto.Capabilities.newBuilder()
+              .setMaxTickMs(scheduler.service.getMaxTickMs())
+              .setAcceptsTemplates(true)
+              .build());
       StreamWire.addLeadership(
           batch, Proto.Leadership.newBuilder().addAllCoordinatorShards(shardIndexes).build());
       sendBatch();

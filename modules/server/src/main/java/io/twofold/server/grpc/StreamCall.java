@@ -1,5 +1,6 @@
 package io.twofold.server.grpc;
 
+import io.twofold.api.wire.RequestTemplate;
 import io.twofold.api.wire.RequestWire;
 import io.twofold.api.wire.StreamWire;
 import io.twofold.api.wire.WireWriter;
@@ -22,17 +23,27 @@ final class StreamCall extends SessionCall {
   /** Set while the call is queued for its I/O thread to decode its results. */
   private @Nullable Runnable decoder;
 
-  StreamCall(RequestStream stream, long tag, long arrivalNanos, byte[] encodedRequest) {
-    super(stream.session, encodedRequest);
+  StreamCall(
+      RequestStream stream,
+      long tag,
+      long arrivalNanos,
+      byte[] encodedRequest,
+      @Nullable RequestTemplate template) {
+    super(stream.session, encodedRequest, template);
     this.stream = stream;
     this.tag = tag;
     this.arrivalNanos = arrivalNanos;
-    this.requestBytes = encodedRequest.length;
-    this.startsTransaction = RequestWire.startsTransaction(encodedRequest, 0, requestBytes);
+    this.requestBytes = getRequestBytes();
+    this.startsTransaction =
+        RequestWire.startsTransaction(encodedRequest, 0, encodedRequest.length);
   }
 
   /** Adds the reply to {@code batch}, and returns the size of its results. */
   long encodeReply(WireWriter batch) {
+    if (reply == null && isTemplated()) {
+      StreamWire.addCommittedTag(batch, tag);
+      return 0;
+    }
     if (reply == null) {
       StreamWire.addCommit(batch, tag, getId(), getOperationCount());
       return 0;

@@ -131,7 +131,7 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
       preloadedSum += calls.get(index).requestBytes + calls.get(index).getOperationCount();
     }
     for (int index = startIndex; index < endIndex; index++) {
-      String id = calls.get(index).getId();
+      String id = calls.get(index).isTemplated() ? null : calls.get(index).getId();
       preloadedSum += id == null || id.isEmpty() ? 0 : id.charAt(id.length() - 1);
     }
   }

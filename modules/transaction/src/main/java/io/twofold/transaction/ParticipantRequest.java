@@ -392,6 +392,14 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       return true;
     }
 
+    /** Shows the lock token that {@code other} shows, and then advances independently. */
+    Commit moveTo(Commit other) {
+      ByteReader rest = other.laterCommits;
+      laterCommits.wrap(rest.array(), rest.position(), rest.remaining());
+      lockToken = other.lockToken;
+      return this;
+    }
+
     public long lockToken() {
       return lockToken;
     }

@@ -240,12 +240,7 @@ public final class ParticipantServer<A extends Branch> implements Drainable {
     request.recordDependencies(dependencies);
     switch (request) {
       case Execute execute -> onExecute(senderNodeId, execute);
-      case Commit commit -> {
-        do {
-          A known = branches.findRequested(commit, commit.lockToken());
-          runner.commit(known != null ? known : runner.addBranch(commit), senderNodeId, commit);
-        } while (commit.advance());
-      }
+      case Commit commit -> onCommit(senderNodeId, commit);
       case Confirm confirm -> onConfirm(senderNodeId, confirm);
       case ParticipantRequest.CreditProbe probe -> runner.replies.answerProbe(senderNodeId, probe);
       case Release release -> runner.abort(branches.findRequested(release, release.lockToken()));
@@ -263,10 +258,10 @@ public final class ParticipantServer<A extends Branch> implements Drainable {
     long stepStartTimeMs =
         clockOffsets.convertToLoopTimeMs(senderNodeId, message.stepStartTimeMs());
     admission.checkShard(message);
-    int preloadedCount = 0;
+    int index = 0;
     do {
-      if (preloadedCount-- == 0 && message instanceof ExecuteBatch batch) {
-        preloadedCount = preloader.preloadMembers(batch) - 1;
+      if (startsLaterWindow(index++) && message instanceof ExecuteBatch batch) {
+        preloader.preloadWindow(batch);
       }
       onMember(senderNodeId, message, stepStartTimeMs, message.timeoutMs() - delayMs);
     } while (message.advance());
@@ -289,6 +284,21 @@ public final class ParticipantServer<A extends Branch> implements Drainable {
       A branch = known != null ? known : runner.addBranch(request);
       runner.execute(branch, senderNodeId, request, stepStartTimeMs, remainingMs);
     }
+  }
+
+  private void onCommit(int senderNodeId, Commit commit) {
+    int index = 0;
+    do {
+      if (startsLaterWindow(index++)) {
+        preloader.preloadWindow(commit);
+      }
+      A known = branches.findRequested(commit, commit.lockToken());
+      runner.commit(known != null ? known : runner.addBranch(commit), senderNodeId, commit);
+    } while (commit.advance());
+  }
+
+  private static boolean startsLaterWindow(int index) {
+    return index > 0 && index % RequestPreloader.WINDOW_SIZE == 0;
   }
 
   private void onConfirm(int senderNodeId, Confirm request) {

@@ -30,14 +30,11 @@ final class BranchTable<A extends Branch> {
   /** In the order of their next inquiries. */
   private final BranchIndex<A> branches;
 
-  /**
-   * For each coordinator shard, the highest sequence number that was added of its highest known
-   * term.
-   */
-  private long[] highestSequences;
+  /** For each coordinator shard, those of its highest known term. */
+  private SeenSequences[] seenSequences = {};
 
   /** The highest known term of each coordinator shard. */
-  private long[] coordinatorTerms;
+  private long[] coordinatorTerms = {};
 
   private boolean hasNewCoordinatorTerm;
   private boolean isSweepScheduled;
@@ -49,9 +46,8 @@ final class BranchTable<A extends Branch> {
             ErrorCode.LOCK_LOST, "shard " + shard + " no longer holds the transaction's locks");
     this.router = context.router();
     this.inquirer = new Inquirer(loop, shard, context);
-    this.coordinatorTerms = new long[context.getShardMap().getShardCount(Role.COORDINATOR)];
-    this.highestSequences = new long[coordinatorTerms.length];
     this.branches = new BranchIndex<>(LockToken.getFirst(hostTerm));
+    setCoordinatorCount(context.getShardMap().getShardCount(Role.COORDINATOR));
   }
 
   @Nullable A find(AttemptRef attempt) {
@@ -61,7 +57,8 @@ final class BranchTable<A extends Branch> {
   private @Nullable A find(int coordinator, long term, long sequence) {
     addCoordinator(coordinator);
     boolean isNew =
-        term == coordinatorTerms[coordinator] && sequence > highestSequences[coordinator];
+        term == coordinatorTerms[coordinator]
+            && seenSequences[coordinator].isKnownToBeNew(sequence);
     return isNew ? null : branches.findById(new AttemptId(coordinator, term, sequence));
   }
 
@@ -126,9 +123,17 @@ final class BranchTable<A extends Branch> {
   /** A split can add a coordinator shard before this node has the new shard map. */
   private void addCoordinator(int coordinator) {
     if (coordinator >= coordinatorTerms.length) {
-      coordinatorTerms = Arrays.copyOf(coordinatorTerms, coordinator + 1);
-      highestSequences = Arrays.copyOf(highestSequences, coordinator + 1);
+      setCoordinatorCount(coordinator + 1);
       observeAnnouncedTerms();
+    }
+  }
+
+  private void setCoordinatorCount(int count) {
+    int oldCount = coordinatorTerms.length;
+    coordinatorTerms = Arrays.copyOf(coordinatorTerms, count);
+    seenSequences = Arrays.copyOf(seenSequences, count);
+    for (int index = oldCount; index < count; index++) {
+      seenSequences[index] = new SeenSequences();
     }
   }
 
@@ -142,14 +147,14 @@ final class BranchTable<A extends Branch> {
   private void observeSequence(Branch branch) {
     int coordinator = branch.coordinatorShard();
     if (branch.term() == coordinatorTerms[coordinator]) {
-      highestSequences[coordinator] = Math.max(highestSequences[coordinator], branch.sequence());
+      seenSequences[coordinator].add(branch.sequence());
     }
   }
 
   private void observeTerm(int coordinatorShard, long term) {
     if (term > coordinatorTerms[coordinatorShard]) {
       coordinatorTerms[coordinatorShard] = term;
-      highestSequences[coordinatorShard] = 0;
+      seenSequences[coordinatorShard] = new SeenSequences();
       getAll().forEach(this::observeSequence);
       hasNewCoordinatorTerm = true;
     }

@@ -44,11 +44,11 @@ final class ParticipantInspector {
   void onBranchEnded(Branch branch) {
     if (--attemptsUntilSample == 0) {
       attemptsUntilSample = SAMPLE_INTERVAL;
-      streamHolds(branch)
-          .limit(MAX_SAMPLED_HOLDS)
-          .map(hold -> hold.getLock().getKey())
-          .filter(participant::isLeafKey)
-          .forEach(key -> sampledKeys.add(new ByteKey(key), loop.nowMs()));
+      Hold hold = branch.getFirstHold();
+      for (int count = 0; hold != null && count < MAX_SAMPLED_HOLDS; count++) {
+        sampledKeys.add(new ByteKey(hold.getLock().getKey()), loop.nowMs());
+        hold = hold.getNext();
+      }
     }
   }
 
@@ -102,6 +102,7 @@ final class ParticipantInspector {
     Map<ByteKey, Long> waitCounts = lockTable.getAwaitedKeys().getCounts(loop.nowMs());
     // A single sample says nothing about a key's rate.
     sampleCounts.values().removeIf(count -> count < 2);
+    sampleCounts.keySet().removeIf(key -> !participant.isLeafKey(key.bytes()));
     return InspectionOrder.selectFirst(
         Stream.concat(waitCounts.keySet().stream(), sampleCounts.keySet().stream())
             .distinct()

@@ -1,5 +1,7 @@
 package io.twofold.simulator.scripted;
 
+import io.twofold.simulation.Interceptor;
+import io.twofold.replication.Endpoint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,6 +28,8 @@ class ColdDeletionTest extends TieredCluster {
 
   /** The rewrite interval, the deletion delay and four generations, with some slack. */
   private static final long ERASURE_MS = 12_000;
+
+  private static final int REPORT_ADDRESS = Endpoint.BACKUP_NODE_ADDRESS + 32;
 
   @BeforeEach
   void start() {
@@ -77,6 +81,30 @@ class ColdDeletionTest extends TieredCluster {
     restartDocumentNodes();
     assertThat(readCounts(moved)).containsExactly(0L);
     assertThat(getColdStatus().state()).isEqualTo(ColdStatus.State.BEHIND);
+  }
+
+  @Test
+  void floorThatWasPolledBeforeASplitIsNotPublishedAfterIt() {
+    moveAll(TALLY_COUNT);
+    objects.failWrites(name -> name.startsWith("segments/"));
+    commit(first.delete(), second.delete(), kept.delete());
+    world.runFor(ERASURE_MS);
+    long floor = getFloor();
+    Interceptor polls = network.hold(envelope -> envelope.address() == REPORT_ADDRESS);
+    waitUntilCaptured(polls);
+
+    requestSplit(parent);
+    cluster.waitUntil("the split commits", 1_000, () -> countSplits() == 1);
+    // The parent completes a pass without the child's document, and then answers the poll.
+    world.runFor(700);
+    polls.release();
+    world.runFor(3_000);
+
+    assertThat(getFloor()).isEqualTo(floor);
+  }
+
+  private long getFloor() {
+    return waitFor(getService().getCatalog()).tiering().floor();
   }
 
   @Test

@@ -305,6 +305,19 @@ class ColdDocumentTest extends TieredCluster {
   }
 
   @Test
+  void scanOnASlowStoreReturnsShortPagesThatCoverAllDocuments() {
+    IntStream.range(0, 8).forEach(index -> commit(putTrip("t" + index, index)));
+    moveAll(TALLY_COUNT + 8);
+    blockWorker("cold-reader");
+    world.schedule(150, this::unblockWorkers);
+
+    Reply reply = call(createOneShot(null, 3_000, KEY_SCAN));
+
+    assertThat(getKeys(reply)).hasSizeLessThan(TALLY_COUNT + 8);
+    assertThat(listKeys(KEY_SCAN, null)).hasSize(TALLY_COUNT + 8).doesNotHaveDuplicates();
+  }
+
+  @Test
   void expiryCountsFromTheWriteBeforeAMoveAndARecall() {
     cluster.changeSchema(SchemaChange.SetExpiry.ofCollection(COLLECTION, Duration.ofSeconds(30)));
     moveAll(TALLY_COUNT);

@@ -6,7 +6,9 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The catalog's record of the cold tier. Clients get it only as a {@link ColdStatus}.
+ * The catalog's record of the cold tier. Clients get it only as a {@link ColdStatus}. A catalog has
+ * the generation and the floor of the cold tier's start, or of its restore point. Later ones are
+ * elsewhere in the metadata, since each new version of the catalog fails the cuts in progress.
  *
  * @param url the location, which never changes; null until the cold tier is started
  * @param generation that of new segments: about the Unix second at which it began

@@ -1,14 +1,16 @@
 package io.twofold.simulator;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.util.SplittableRandom;
-import io.twofold.document.cold.SegmentId;
-import io.twofold.document.cold.Pin;
-import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.twofold.document.cold.ColdLocation;
+import io.twofold.document.cold.Pin;
+import io.twofold.document.cold.SegmentId;
+import java.io.IOException;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 /** Two clusters at one location (R279, R280). */
 class ColdLocationTest {
   private static final Pin OWN_PIN = Pin.create("own", 20, "1");

@@ -14,8 +14,8 @@ import java.util.stream.IntStream;
 
 /**
  * Loads trips of 100 readings into a running cluster, or times single calls on distinct ones, for
- * journal/cold-tier.md. Arguments: {@code HOST:PORT load TRIP_COUNT} or {@code HOST:PORT
- * get|append TRIP_COUNT CALL_COUNT SEED}. Every get is compared with the trip that was loaded.
+ * journal/cold-tier.md. Arguments: {@code HOST:PORT load TRIP_COUNT} or {@code HOST:PORT get|append
+ * TRIP_COUNT CALL_COUNT SEED}. Every get is compared with the trip that was loaded.
  */
 public final class ColdTrips {
   private static final String COLLECTION = "history";
@@ -51,7 +51,10 @@ public final class ColdTrips {
                 client,
                 IntStream.range(0, BATCH_TRIP_COUNT)
                     .map(index -> batch * BATCH_TRIP_COUNT + index)
-                    .mapToObj(trip -> new Operation.DocumentPut(COLLECTION, formatKey(trip), formatTrip(trip)))
+                    .mapToObj(
+                        trip ->
+                            new Operation.DocumentPut(
+                                COLLECTION, formatKey(trip), formatTrip(trip)))
                     .toArray(Operation[]::new));
     IntStream.range(0, tripCount / BATCH_TRIP_COUNT).parallel().forEach(loadBatch);
   }
@@ -60,8 +63,12 @@ public final class ColdTrips {
     List<Result> expected = List.of(new Result.Document(formatTrip(trip)));
     long startNs = System.nanoTime();
     if (!isGet) {
-      commit(client, new Operation.DocumentAppend(COLLECTION, formatKey(trip), "/route/readings", "1", false));
-    } else if (!client.read(new Operation.DocumentGet(COLLECTION, formatKey(trip), "", false)).equals(expected)) {
+      commit(
+          client,
+          new Operation.DocumentAppend(COLLECTION, formatKey(trip), "/route/readings", "1", false));
+    } else if (!client
+        .read(new Operation.DocumentGet(COLLECTION, formatKey(trip), "", false))
+        .equals(expected)) {
       throw new IllegalStateException("trip " + formatKey(trip) + " differs from the loaded one");
     }
     return System.nanoTime() - startNs;
@@ -95,11 +102,21 @@ public final class ColdTrips {
     for (int index = 0; index < 100; index++) {
       timeMs += random.nextInt(49_000, 51_000);
       text.add(
-          "{\"id\":\"89mevtm-" + (1_000_000 + trip / 20) + "/" + (100_000 + trip % 20 * 100 + index) + "@" + timeMs
-              + "\",\"charge\":" + random.nextInt(1, 100)
-              + ",\"meters\":" + random.nextInt(1, 1_000)
-              + ",\"lat\":52." + random.nextInt(10_000, 100_000)
-              + ",\"lon\":13." + random.nextInt(10_000, 100_000) + "}");
+          "{\"id\":\"89mevtm-"
+              + (1_000_000 + trip / 20)
+              + "/"
+              + (100_000 + trip % 20 * 100 + index)
+              + "@"
+              + timeMs
+              + "\",\"charge\":"
+              + random.nextInt(1, 100)
+              + ",\"meters\":"
+              + random.nextInt(1, 1_000)
+              + ",\"lat\":52."
+              + random.nextInt(10_000, 100_000)
+              + ",\"lon\":13."
+              + random.nextInt(10_000, 100_000)
+              + "}");
     }
     return text.toString();
   }

@@ -10,10 +10,13 @@ import io.twofold.archive.format.PointSearch;
 import io.twofold.archive.format.RestorePoint;
 import io.twofold.archive.upload.ArchivedIndexes;
 import io.twofold.model.ShardId;
+import io.twofold.model.Tiering;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.Feature;
 import io.twofold.snapshot.cut.LogCut;
 import io.twofold.topology.NodeConfig;
+import io.twofold.topology.metadata.ClusterMetadata;
+import io.twofold.topology.metadata.ColdSettings;
 import io.twofold.topology.split.SplitOrigin;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -181,9 +184,11 @@ final class PointWriter {
     Map<ShardId, Base.@Nullable Summary> basesBeforeCut = new TreeMap<>();
     shards.forEach((shard, progress) -> basesBeforeCut.put(shard, progress.bases.getNewestBase()));
     stored.bases.forEach((shard, newest) -> basesBeforeCut.putIfAbsent(shard, newest.summary()));
+    ClusterMetadata metadataBeforeCut = context.topology().getMetadata();
     return context
         .cutTaker()
         .get()
+        .thenApply(cut -> addColdFloor(cut, metadataBeforeCut))
         .thenCompose(
             cut -> {
               cutTimeMs = Math.max(1, ArchiveDriver.correctTime(context, cut.timeMs()));
@@ -192,6 +197,13 @@ final class PointWriter {
                   .thenCompose(_ -> extendChains(cut))
                   .thenCompose(_ -> publishPoint(cut, basesBeforeCut));
             });
+  }
+
+  /** A floor from before the cut bounds the segments that its heads name (R277). */
+  private static LogCut addColdFloor(LogCut cut, ClusterMetadata metadataBeforeCut) {
+    Tiering tiering = ColdSettings.copyGenerations(metadataBeforeCut, cut.catalog().tiering());
+    return new LogCut(
+        cut.timeMs(), cut.catalog().withTiering(tiering), cut.foundingCounts(), cut.positions());
   }
 
   /** B3: no shard uploads before all are known to continue the archived history. */

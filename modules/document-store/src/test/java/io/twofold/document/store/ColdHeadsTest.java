@@ -1,33 +1,34 @@
 package io.twofold.document.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import com.github.luben.zstd.Zstd;
-import java.util.TreeMap;
-import org.junit.jupiter.api.Test;
-import io.twofold.simulation.SimulatedWorld;
-import io.twofold.simulation.store.SimulatedStore;
-import io.twofold.model.ShardId;
-import io.twofold.runtime.Settings;
-import io.twofold.document.cold.SegmentId;
-import io.twofold.model.Role;
-import io.twofold.document.json.Patch;
-import java.util.NavigableMap;
-import io.twofold.runtime.MemoryPlan;
-import java.util.List;
-import io.twofold.runtime.EventLoop;
-import io.twofold.document.json.Edit;
-import java.util.function.Consumer;
-import io.twofold.document.cold.ColdRead;
-import io.twofold.document.cold.ColdPointer;
-import io.twofold.document.cold.ColdBody;
-import io.twofold.model.Catalog;
-import io.twofold.runtime.ByteWriter;
-import io.twofold.runtime.ByteKey;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.ArrayList;
 import static io.twofold.document.store.DocumentStore.CONFLICT;
 import static io.twofold.document.store.DocumentStore.NO_ATTACHMENT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.luben.zstd.Zstd;
+import io.twofold.document.cold.ColdBody;
+import io.twofold.document.cold.ColdPointer;
+import io.twofold.document.cold.ColdRead;
+import io.twofold.document.cold.SegmentId;
+import io.twofold.document.json.Edit;
+import io.twofold.document.json.Patch;
+import io.twofold.model.Catalog;
+import io.twofold.model.Role;
+import io.twofold.model.ShardId;
+import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.Settings;
+import io.twofold.simulation.SimulatedWorld;
+import io.twofold.simulation.store.SimulatedStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** The conditions of moves and recalls, on a simulated shard whose callers take no locks. */
 class ColdHeadsTest {
@@ -114,7 +115,8 @@ class ColdHeadsTest {
   }
 
   private boolean move(long version, long generation) {
-    ColdBody body = new ColdBody(new ColdPointer(new SegmentId(generation, 1), 4, 9, 0), 0, List.of());
+    ColdBody body =
+        new ColdBody(new ColdPointer(new SegmentId(generation, 1), 4, 9, 0), 0, List.of());
     return await(callback -> heads.moveDocument(KEY, version, body, _ -> false, callback));
   }
 
@@ -122,13 +124,16 @@ class ColdHeadsTest {
     byte[] text = "[1]".getBytes(UTF_8);
     ByteWriter record = new ByteWriter().writeBytes(KEY.bytes()).writeVarint(text.length);
     Patch patch =
-        ColdHeads.createRecallPatch(new ColdRead.Found(record.writeBytes(Zstd.compress(text)).toByteArray()));
-    return this.<Long>await(callback -> heads.recallDocument(KEY, version, patch, _ -> false, callback::accept));
+        ColdHeads.createRecallPatch(
+            new ColdRead.Found(record.writeBytes(Zstd.compress(text)).toByteArray()));
+    return this.<Long>await(
+        callback -> heads.recallDocument(KEY, version, patch, _ -> false, callback::accept));
   }
 
   private long write(long version, byte[] attachment, Edit... edits) {
     return this.<Long>await(
-        callback -> store.compareAndSet(KEY, version, List.of(edits), attachment, callback::accept));
+        callback ->
+            store.compareAndSet(KEY, version, List.of(edits), attachment, callback::accept));
   }
 
   private Document get() {

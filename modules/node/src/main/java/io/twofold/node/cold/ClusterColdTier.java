@@ -123,7 +123,7 @@ public final class ClusterColdTier implements ColdService, ColdTier, AutoCloseab
 
   /** Is the {@link LeaderService} of the metadata shard. */
   public void startDrivers(ReplicatedStore store) {
-    GenerationClock.start(context, publisher, store);
+    GenerationClock.start(context, store);
     PinDriver.start(context, archives, driverWorker, store);
   }
 
@@ -176,7 +176,7 @@ public final class ClusterColdTier implements ColdService, ColdTier, AutoCloseab
         : ColdSettings.addUnpinnedArchive(started, archive.archiveId());
   }
 
-  static ClusterMetadata applyTiering(ClusterMetadata metadata, Tiering tiering) {
+  private static ClusterMetadata applyTiering(ClusterMetadata metadata, Tiering tiering) {
     Catalog catalog = metadata.catalog();
     return tiering.equals(catalog.tiering())
         ? metadata

@@ -117,6 +117,8 @@ final class ColdMover {
       return;
     }
     ClusterMetadata metadata = context.topology().getMetadata();
+    // Between two steps, so the generation never rises during a segment's upload.
+    heads.raiseGeneration(ColdSettings.getTiering(metadata).generation());
     followCatalog(metadata.catalog(), timeMs);
     long delayMs = POLL_DELAY_MS;
     for (CollectionSweep sweep : List.copyOf(sweeps.values())) {
@@ -131,9 +133,7 @@ final class ColdMover {
     loop.schedule(delayMs, this::runStep);
   }
 
-  /** Runs between two steps, so the generation never rises during a segment's upload. */
   private void followCatalog(Catalog catalog, long timeMs) {
-    heads.raiseGeneration(catalog.tiering().generation());
     for (Tiering.Policy policy : catalog.tiering().policies()) {
       sweeps.computeIfAbsent(
           policy.collectionId(), id -> new CollectionSweep(id, heads.getGeneration()));

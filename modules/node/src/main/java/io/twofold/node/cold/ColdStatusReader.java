@@ -60,7 +60,7 @@ final class ColdStatusReader {
   }
 
   private CompletableFuture<ColdStatus> readStatus(ClusterMetadata metadata) {
-    if (metadata.catalog().tiering().url() == null) {
+    if (ColdSettings.getTiering(metadata).url() == null) {
       return CompletableFuture.completedFuture(ColdStatus.OFF);
     }
     List<ShardId> shards = new ArrayList<>(List.of(ShardId.METADATA));
@@ -83,7 +83,7 @@ final class ColdStatusReader {
   }
 
   private ColdStatus createStatus(ClusterMetadata metadata, List<ColdReport> reports, Pins pins) {
-    Tiering tiering = metadata.catalog().tiering();
+    Tiering tiering = ColdSettings.getTiering(metadata);
     PinLedger ledger = PinLedger.read(metadata);
     // The ledger may have gained or lost a pin since the listing.
     PinLedger newest = PinLedger.read(context.topology().getMetadata());
@@ -124,7 +124,7 @@ final class ColdStatusReader {
                 : archive.getRetentionMs())
             + SLACK_GENERATION_COUNT * ColdSettings.getGenerationLengthMs(metadata)
             + SLACK_MS;
-    long generation = metadata.catalog().tiering().generation();
+    long generation = ColdSettings.getTiering(metadata).generation();
     return ledger.erasedGeneration() > 0
         && (generation - ledger.erasedGeneration()) * 1_000 > maxAgeMs;
   }

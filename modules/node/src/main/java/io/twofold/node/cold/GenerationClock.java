@@ -11,37 +11,30 @@ import io.twofold.topology.Topology;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.ColdSettings;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** Starts each generation, and publishes the floor with it, on the metadata shard's leader. */
 final class GenerationClock {
   private static final long POLL_INTERVAL_MS = 200;
 
   private final ColdContext context;
-  private final Function<Catalog, CompletableFuture<?>> publisher;
   private final EventLoop loop;
   private long knownGeneration;
   private long knownSinceMs;
 
-  private GenerationClock(
-      ColdContext context, Function<Catalog, CompletableFuture<?>> publisher, EventLoop loop) {
+  private GenerationClock(ColdContext context, EventLoop loop) {
     this.context = context;
-    this.publisher = publisher;
     this.loop = loop;
   }
 
-  static void start(
-      ColdContext context,
-      Function<Catalog, CompletableFuture<?>> publisher,
-      ReplicatedStore store) {
-    GenerationClock clock = new GenerationClock(context, publisher, store.loop());
+  static void start(ColdContext context, ReplicatedStore store) {
+    GenerationClock clock = new GenerationClock(context, store.loop());
     LeaderService.createPeriodic(POLL_INTERVAL_MS, clock::advanceIfDue).start(store);
   }
 
   private CompletableFuture<?> advanceIfDue() {
     Topology topology = context.topology();
     ClusterMetadata metadata = topology.getMetadata();
-    long generation = metadata.catalog().tiering().generation();
+    long generation = ColdSettings.getTiering(metadata).generation();
     if (generation != knownGeneration) {
       knownGeneration = generation;
       knownSinceMs = loop.nowMs();
@@ -64,8 +57,7 @@ final class GenerationClock {
         .thenCompose(
             floor ->
                 topology.updateMetadata(
-                    current -> advance(current, generation, nextGeneration, shardMap, floor)))
-        .thenCompose(updated -> publisher.apply(updated.catalog()));
+                    current -> advance(current, generation, nextGeneration, shardMap, floor)));
   }
 
   /** A child that {@code polledMap} lacks may have heads below {@code polledFloor} (R277). */
@@ -76,13 +68,13 @@ final class GenerationClock {
       ShardMap polledMap,
       long polledFloor) {
     Catalog catalog = metadata.catalog();
-    Tiering tiering = catalog.tiering();
+    Tiering tiering = ColdSettings.getTiering(metadata);
     if (tiering.generation() != generation) {
       return metadata;
     }
     boolean isSameMap =
         catalog.getShardMap(context.cluster().foundingMap()).getVersion() == polledMap.getVersion();
     long floor = isSameMap ? Math.max(tiering.floor(), polledFloor) : tiering.floor();
-    return ClusterColdTier.applyTiering(metadata, tiering.withGenerations(nextGeneration, floor));
+    return ColdSettings.setGenerations(metadata, nextGeneration, floor);
   }
 }

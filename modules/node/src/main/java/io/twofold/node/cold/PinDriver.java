@@ -74,7 +74,7 @@ final class PinDriver {
 
   private CompletableFuture<?> runRoundIfDue() {
     ClusterMetadata known = topology.getMetadata();
-    Tiering tiering = known.catalog().tiering();
+    Tiering tiering = ColdSettings.getTiering(known);
     if (tiering.url() == null
         || topology.getEpoch().isSalvaged()
         || PinLedger.read(known).isDiverged()
@@ -120,7 +120,7 @@ final class PinDriver {
     long floor =
         PinLedger.read(metadata).entries().stream()
             .mapToLong(entry -> entry.pin().floor())
-            .reduce(metadata.catalog().tiering().floor(), Math::min);
+            .reduce(ColdSettings.getTiering(metadata).floor(), Math::min);
     Pin pin = createPin(floor, "archive" + Integer.toHexString(archiveId.hashCode()));
     return runTask(
             location -> {
@@ -143,7 +143,7 @@ final class PinDriver {
   }
 
   private CompletableFuture<ClusterMetadata> writePinIfDue(ClusterMetadata metadata) {
-    long generation = metadata.catalog().tiering().generation();
+    long generation = ColdSettings.getTiering(metadata).generation();
     if (generation == pinnedGeneration || PinLedger.read(metadata).isDiverged()) {
       return CompletableFuture.completedFuture(metadata);
     }
@@ -162,9 +162,9 @@ final class PinDriver {
             });
   }
 
-  /** Runs on the worker. Returns the floor of the archive's earliest point, or the catalog's. */
+  /** Runs on the worker. Returns the floor of the archive's earliest point, or the cluster's. */
   private long computeNeededFloor(ClusterMetadata metadata) {
-    long floor = metadata.catalog().tiering().floor();
+    long floor = ColdSettings.getTiering(metadata).floor();
     ArchiveTarget target = ArchiveConfig.findRunningTarget(metadata);
     if (target == null) {
       return floor;

@@ -1,9 +1,11 @@
 package io.twofold.node.cold;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import io.twofold.document.cold.Pin;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+
 class PinLedgerTest {
   private static final long DELAY_MS = 1_000;
   private static final PinLedger EMPTY = new PinLedger(List.of(), false, 0);

@@ -1,22 +1,24 @@
 package io.twofold.simulator.scripted;
 
-import io.twofold.simulation.Interceptor;
-import io.twofold.replication.Endpoint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.document.cold.ColdLocation;
 import io.twofold.document.cold.Pin;
+import io.twofold.model.Catalog;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ColdStatus;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Status;
+import io.twofold.replication.Endpoint;
+import io.twofold.simulation.Interceptor;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.simulator.Host;
 import io.twofold.topology.metadata.ColdSettings;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +35,7 @@ class ColdDeletionTest extends TieredCluster {
 
   @BeforeEach
   void start() {
+    nodeRoles = Collections.nCopies(3, ALL_ROLES);
     startColdCluster();
     changeCluster(new ClusterChange.SetSetting(ColdSettings.REWRITE_INTERVAL_KEY, "2s"));
     changeCluster(new ClusterChange.SetSetting(ColdSettings.DELETION_DELAY_KEY, "4s"));
@@ -84,7 +87,7 @@ class ColdDeletionTest extends TieredCluster {
   }
 
   @Test
-  void floorThatWasPolledBeforeASplitIsNotPublishedAfterIt() {
+  void floorThatWasPolledBeforeASplitIsNotPublishedAfterIt() throws IOException {
     moveAll(TALLY_COUNT);
     objects.failWrites(name -> name.startsWith("segments/"));
     commit(first.delete(), second.delete(), kept.delete());
@@ -103,8 +106,9 @@ class ColdDeletionTest extends TieredCluster {
     assertThat(getFloor()).isEqualTo(floor);
   }
 
-  private long getFloor() {
-    return waitFor(getService().getCatalog()).tiering().floor();
+  private long getFloor() throws IOException {
+    // The newest pin has the cluster's floor.
+    return new ColdLocation(objects).listPins().getLast().floor();
   }
 
   @Test
@@ -140,6 +144,28 @@ class ColdDeletionTest extends TieredCluster {
     waitFor(getService().getColdTier().deletePin(getColdStatus().foreignPins().getFirst()));
     world.runFor(1_000);
     assertThat(hasSegmentWith("secret-key")).isFalse();
+  }
+
+  @Test
+  void runningArchiveDelaysTheDeletionOnlyByItsRetention() {
+    commit(putTrip("secret-key", 7));
+    moveAll(TALLY_COUNT + 1);
+    waitFor(getService().getArchive().startArchive("/archive", "4s", null));
+    commit(deleteTrip("secret-key"));
+
+    world.runFor(ERASURE_MS + 8_000);
+
+    assertThat(hasSegmentWith("secret-key")).isFalse();
+  }
+
+  @Test
+  void generationsLeaveTheCatalogUnchangedSoThatNoCutFails() {
+    moveAll(TALLY_COUNT);
+    Catalog catalog = waitFor(getService().getCatalog());
+
+    world.runFor(3_000);
+
+    assertThat(waitFor(getService().getCatalog())).isEqualTo(catalog);
   }
 
   @Test

@@ -1,14 +1,18 @@
 package io.twofold.topology.metadata;
 
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.model.Tiering;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.FeatureGate;
 import io.twofold.runtime.Feature;
 import io.twofold.runtime.Setting;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** The cluster-wide settings of the cold tier, which only the metadata holds. */
+/** The cold tier's settings and generations, which only the metadata holds. */
 public final class ColdSettings {
   public static final String REWRITE_INTERVAL_KEY = "cold_rewrite_interval";
   public static final String DELETION_DELAY_KEY = "cold_deletion_delay";
@@ -25,6 +29,8 @@ public final class ColdSettings {
   /** The ids of the archives whose points only the cluster's own pins protect. */
   private static final String ARCHIVES_KEY = "cold_archives";
 
+  private static final String GENERATION_KEY = "cold_generation";
+  private static final String FLOOR_KEY = "cold_floor";
   private static final int GENERATIONS_PER_PERIOD = 7;
 
   private ColdSettings() {}
@@ -49,6 +55,30 @@ public final class ColdSettings {
   public static long getGenerationLengthMs(ClusterMetadata metadata) {
     long periodMs = Math.min(getRewriteIntervalMs(metadata), getDeletionDelayMs(metadata));
     return 1_000L * Math.clamp(periodMs / GENERATIONS_PER_PERIOD / 1_000, 1, 86_400);
+  }
+
+  /** Returns the catalog's tiering, with the present generation and floor. */
+  public static Tiering getTiering(ClusterMetadata metadata) {
+    return copyGenerations(metadata, metadata.catalog().tiering());
+  }
+
+  /** Returns {@code tiering} with the generation and the floor, if they have ever advanced. */
+  public static Tiering copyGenerations(ClusterMetadata metadata, Tiering tiering) {
+    Map<String, String> values = metadata.state().settings().overrides();
+    String generation = values.get(GENERATION_KEY);
+    return generation == null
+        ? tiering
+        : tiering.withGenerations(
+            Long.parseLong(generation), Long.parseLong(requireNonNull(values.get(FLOOR_KEY))));
+  }
+
+  public static ClusterMetadata setGenerations(
+      ClusterMetadata metadata, long generation, long floor) {
+    return metadata.withState(
+        metadata
+            .state()
+            .withSetting(GENERATION_KEY, Long.toString(generation))
+            .withSetting(FLOOR_KEY, Long.toString(floor)));
   }
 
   /** Returns the archives that need a pin of their own once they no longer run (R278). */

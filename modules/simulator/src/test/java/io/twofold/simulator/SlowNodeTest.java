@@ -146,6 +146,23 @@ class SlowNodeTest {
     assertThat(countLeaderships()).as("only the inherited shard moves").containsExactly(1, 2, 3);
   }
 
+  @ParameterizedTest
+  @CsvSource({"80, false", "0, true"})
+  void overloadedSuccessorReturnsShardsDuringTheBackoffOfARecoveredNode(
+      int cpuPercent, boolean hasBusyLoop) {
+    Cancellable slowness = slowDown(6, 50, 100);
+    world.runFor(5_000);
+    cluster.hosts().get(7).setCpuPercent(cpuPercent);
+    cluster.hosts().get(7).setHasBusyLoop(hasBusyLoop);
+    world.runFor(5_000);
+    assertThat(countLeaderships()).containsExactly(0, 3, 3);
+
+    slowness.cancel();
+    world.runFor(20_000);
+    assertThat(countLeaderships()).containsExactly(1, 2, 3);
+    assertThat(countMoves()).isEqualTo(3);
+  }
+
   @Test
   void coldPeerGetsNoShard() {
     cluster.hosts().get(7).setCompiling(true);

@@ -20,6 +20,9 @@ record LeaderBalancer(Voter leader, List<Voter> voters) {
 
   private static final int RETURN_MARGIN_PERCENT = 3;
 
+  /** A busy leader returns a shard during a backoff if the voter is less busy by this much. */
+  private static final int RELIEF_MARGIN_PERCENT = 20;
+
   /** {@code latencyMs} is the measured one of the leader, and the expected one of another voter. */
   record Voter(
       int nodeId,
@@ -70,6 +73,24 @@ record LeaderBalancer(Voter leader, List<Voter> voters) {
             voter -> isStalled || (voter.cpuPercent < SATURATED_CPU_PERCENT && !voter.hasBusyLoop))
         .filter(voter -> isStalled || voter.eligibility != LeaderEligibility.COLD)
         .filter(voter -> isFaster(voter, zoneRoundTripMs))
+        .findFirst();
+  }
+
+  /**
+   * Returns a preferred voter that backs off but has recovered, if its shards overload the leader.
+   * Where slowness wanders among machines, half of them can back off at once (R252).
+   */
+  Optional<Voter> findRecoveredVoter() {
+    return voters.stream()
+        .takeWhile(voter -> voter.nodeId != leader.nodeId)
+        .filter(voter -> voter.isCaughtUp && voter.eligibility == LeaderEligibility.BACKING_OFF)
+        .filter(voter -> !voter.isSlow && !voter.hasBusyLoop)
+        .filter(voter -> !SlownessDetector.isMuchSlower(voter.latencyMs, leader.latencyMs))
+        .filter(
+            voter ->
+                leader.hasBusyLoop
+                    || leader.cpuPercent
+                        >= Math.max(BUSY_CPU_PERCENT, voter.cpuPercent + RELIEF_MARGIN_PERCENT))
         .findFirst();
   }
 

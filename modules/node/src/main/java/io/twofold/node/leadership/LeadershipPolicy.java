@@ -139,6 +139,7 @@ public final class LeadershipPolicy {
   private void shedLeadership(LeaderBalancer balancer) {
     balancer
         .findFasterVoter(isStalled(), health.getLinks().getMaxBaselineMs())
+        .or(balancer::findRecoveredVoter)
         .filter(_ -> isStalled() || tryStartSheddingInterval())
         .ifPresent(target -> raft.transferLeadership(target.nodeId()));
   }

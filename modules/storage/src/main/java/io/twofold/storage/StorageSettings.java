@@ -9,15 +9,15 @@ import java.util.function.Function;
 /** The settings of the storage layer. Each limit is for a whole node, shared by its replicas. */
 public final class StorageSettings {
   public static final Setting<Long> MEMTABLE_MEMORY =
-      declareMemoryLimit(
+      Setting.addMinimum("32KiB", declareMemoryLimit(
           "memtable_memory",
           "25%",
-          "Native memory for writes that await a checkpoint. More means fewer checkpoints.");
+          "Native memory for writes that await a checkpoint. More means fewer checkpoints."));
   public static final Setting<Long> READ_CACHE_MEMORY =
       declareMemoryLimit(
           "read_cache_memory",
           "20%",
-          "Native memory for the recently used values of the shards led here.");
+          "Native memory for the recently used values of the shards that are led here, or will be next.");
   public static final Setting<Long> BLOCK_CACHE_MEMORY =
       declareMemoryLimit(
           "block_cache_memory", "15%", "Native memory for RocksDB's blocks, indexes and filters.");

@@ -224,7 +224,12 @@ final class LogWriter {
 
   private boolean shouldEndActiveSegment() {
     long offset = chain.getActiveOffset();
-    return offset > 0 && (offset >= chain.getActive().capacity() || space.isActiveSegmentDamaged());
+    return offset > 0 && (offset >= getActiveCapacity() || space.isActiveSegmentDamaged());
+  }
+
+  /** A segment from before a reduction of the retention size could never be filled. */
+  private long getActiveCapacity() {
+    return Math.min(chain.getActive().capacity(), 2 * space.getSegmentCapacity());
   }
 
   private void encodeFrame() {
@@ -317,7 +322,7 @@ final class LogWriter {
     }
     space.updateThresholds();
     if (!space.hasReached(DiskLevel.EXHAUSTED)
-        && chain.getActiveOffset() >= chain.getActive().capacity() / 2) {
+        && chain.getActiveOffset() >= getActiveCapacity() / 2) {
       allocator.requestSpare(chain.getSize());
     }
   }

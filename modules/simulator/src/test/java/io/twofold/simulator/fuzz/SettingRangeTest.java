@@ -18,6 +18,7 @@ final class SettingRangeTest {
   @ParameterizedTest
   @CsvSource({
     "log_retention_size, 0B, 16KiB",
+    "memtable_memory, 0B, 32KiB",
     "max_running_transactions, 0, 1",
     "max_queued_requests, 0, 1",
     "participant_attempt_limit, 0, 1",

@@ -124,6 +124,7 @@ public final class Node implements AutoCloseable {
   private static final int MAX_DATABASE_VIEW_COUNT = 2;
 
   private static final int MACHINE_POLL_INTERVAL_MS = 100;
+  private static final int BUSY_CPU_PERCENT = 90;
 
   private final Topology topology;
   private final ClusterContext context;
@@ -471,6 +472,10 @@ public final class Node implements AutoCloseable {
         () -> {
           topology.getHealth().setShortOfSpace(replicaHost.isShortOfSpace());
           topology.getHealth().setLoad(load.isWarmingUp(), load.cpuPercent());
+          replicaHost.pollPressure(
+              topology.getHealth().getLatency().isSlow(firstLoop.nodeId()),
+              load.cpuPercent() >= BUSY_CPU_PERCENT,
+              firstLoop.nowMs());
         });
   }
 

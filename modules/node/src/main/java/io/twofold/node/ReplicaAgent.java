@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.archive.ArchiveConfig;
 import io.twofold.archive.driver.ArchiveDriver;
+import io.twofold.coordinator.CoordinatorKeys;
+import io.twofold.document.store.DocumentFormat;
 import io.twofold.model.ShardId;
 import io.twofold.node.leadership.LeadershipPolicy;
 import io.twofold.raft.KnownPlacement;
@@ -12,8 +14,10 @@ import io.twofold.raft.RaftGroup;
 import io.twofold.raft.RaftStatus;
 import io.twofold.replication.ReplicaHost;
 import io.twofold.replication.ShardRouter;
+import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
+import io.twofold.storage.state.WarmKeyspaces;
 import io.twofold.topology.Topology;
 import io.twofold.topology.health.Heartbeat;
 import io.twofold.topology.metadata.ClusterMetadata;
@@ -37,6 +41,15 @@ final class ReplicaAgent {
   private static final int MAX_FULL_QUORUM_POLLS = 10;
 
   private static final int HANDOVER_POLL_INTERVAL_MS = 10;
+
+  private static final WarmKeyspaces ROW_KEYSPACES =
+      new WarmKeyspaces(List.of(RowKeys.ROW_KEYSPACE), List.of(RowKeys.ROW_KEYSPACE));
+  private static final WarmKeyspaces DOCUMENT_KEYSPACES =
+      new WarmKeyspaces(
+          List.of(DocumentFormat.HEAD_KEYSPACE, DocumentFormat.BODY_KEYSPACE),
+          List.of(DocumentFormat.HEAD_KEYSPACE));
+  private static final WarmKeyspaces COORDINATOR_KEYSPACES =
+      new WarmKeyspaces(List.of(), List.of(CoordinatorKeys.PERMANENT_OUTCOME));
 
   private final ShardId shard;
   private final EventLoop loop;
@@ -150,12 +163,22 @@ final class ReplicaAgent {
     fullQuorumPolls = leads && needsFullNode(status) ? fullQuorumPolls + 1 : 0;
     topology.getHealth().setNeedsFullNode(shard, fullQuorumPolls > MAX_FULL_QUORUM_POLLS);
     requireNonNull(policy).poll(status, placement.move() != null);
+    host.pollWarmth(shard, leads || policy.isSuccessor(status) ? getWarmKeyspaces() : null);
     if (placement.move() == null) {
       warmUpPolls = 0;
       archivePolls = 0;
     } else if (leads) {
       advanceMove(placement.move(), placement.replicas().size(), status);
     }
+  }
+
+  private WarmKeyspaces getWarmKeyspaces() {
+    return switch (shard.role()) {
+      case ROW -> ROW_KEYSPACES;
+      case DOCUMENT -> DOCUMENT_KEYSPACES;
+      case COORDINATOR -> COORDINATOR_KEYSPACES;
+      case METADATA -> WarmKeyspaces.NONE;
+    };
   }
 
   private @Nullable String describeStall(RaftStatus status) {

@@ -12,6 +12,7 @@ import io.twofold.storage.DamagedDataException;
 import io.twofold.storage.Database;
 import io.twofold.storage.state.LocalStore;
 import io.twofold.storage.state.StorageResources;
+import io.twofold.storage.state.WarmKeyspaces;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -193,6 +194,13 @@ final class HostedReplica {
 
   private boolean isStalled() {
     return requireNonNull(running).raft().getStatus().stallReason() != null;
+  }
+
+  /** See {@link LocalStore#pollWarmth}. */
+  void pollWarmth(@Nullable WarmKeyspaces keyspaces) {
+    if (running != null) {
+      running.store().pollWarmth(keyspaces);
+    }
   }
 
   /** See {@link LocalStore#hasSnapshotLackedSpace}. */

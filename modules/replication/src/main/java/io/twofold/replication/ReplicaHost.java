@@ -22,6 +22,7 @@ import io.twofold.runtime.Settings;
 import io.twofold.storage.StorageEngine;
 import io.twofold.storage.state.LocalStore;
 import io.twofold.storage.state.StorageResources;
+import io.twofold.storage.state.WarmKeyspaces;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -32,9 +33,13 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The shard replicas of one node, with the log, workers and memory that they share. */
 public final class ReplicaHost implements AutoCloseable {
+  /** A new leader serves the requests that have waited for it, and compiles new code. */
+  private static final long TAKEOVER_DURATION_MS = 5_000;
+
   private final NodeRuntime runtime;
   private final Map<EventLoop, DatabaseWorker> workers = new ConcurrentHashMap<>();
   private final StorageEngine engine;
@@ -47,6 +52,9 @@ public final class ReplicaHost implements AutoCloseable {
   private final CatchUpBandwidth catchUpBandwidth = new CatchUpBandwidth();
   private final Map<ShardId, HostedReplica> replicas = new ConcurrentSkipListMap<>();
   private volatile Consumer<LocalReplica> replicaListener = _ -> {};
+  private long leadershipCount;
+  private long takeoverEndMs = Long.MIN_VALUE;
+  private boolean defersCompactions;
 
   /** Decides whether a replica that has never run may found its shard. */
   public interface BootstrapPolicy {
@@ -169,6 +177,31 @@ public final class ReplicaHost implements AutoCloseable {
   public boolean hasSnapshotLackedSpace(ShardId shard) {
     HostedReplica replica = replicas.get(shard);
     return replica != null && replica.hasSnapshotLackedSpace();
+  }
+
+  /** See {@link LocalStore#pollWarmth}. Called on the replica's loop. */
+  public void pollWarmth(ShardId shard, @Nullable WarmKeyspaces keyspaces) {
+    HostedReplica replica = replicas.get(shard);
+    if (replica != null) {
+      replica.pollWarmth(keyspaces);
+    }
+  }
+
+  /**
+   * Makes compactions and scans yield while the node is slow, is busy, or has just taken over a
+   * shard (R265). Called periodically on one loop.
+   */
+  public void pollPressure(boolean isSlow, boolean isBusy, long nowMs) {
+    if (resources.getLeadershipCount() != leadershipCount) {
+      leadershipCount = resources.getLeadershipCount();
+      takeoverEndMs = nowMs + TAKEOVER_DURATION_MS;
+    }
+    boolean hasBacklog = isSlow || isBusy || nowMs < takeoverEndMs;
+    resources.setPressure(isSlow, hasBacklog);
+    if (hasBacklog != defersCompactions) {
+      defersCompactions = hasBacklog;
+      engine.setDefersCompactions(hasBacklog);
+    }
   }
 
   /** Passes each replica to {@code listener}, on its loop, when it starts or restarts. */

@@ -25,7 +25,9 @@ import io.twofold.storage.Database;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.StorageEngine;
 import io.twofold.storage.state.LocalStore;
+import io.twofold.storage.state.MutationBatch;
 import io.twofold.storage.state.StorageResources;
+import io.twofold.storage.state.WarmKeyspaces;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -228,6 +230,17 @@ final class ScriptedReplica implements RaftGroup {
     proposeDeferredWrites();
     confirmations.clear();
     run(stateMachine::onLeadershipLost);
+  }
+
+  /** See {@link LocalStore#pollWarmth}. */
+  void pollWarmth(WarmKeyspaces keyspaces) {
+    run(() -> localStore.pollWarmth(keyspaces));
+  }
+
+  /** Applies a batch of another leader. */
+  void follow(MutationBatch batch) {
+    log.add(batch.encode());
+    applyLog();
   }
 
   void acquireLeadership() {

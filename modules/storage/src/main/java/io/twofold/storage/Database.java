@@ -48,6 +48,9 @@ public interface Database extends AutoCloseable {
    */
   default void setServesReads(boolean servesReads) {}
 
+  /** Returns the side log of the current state. */
+  SideLog openSideLog();
+
   /** Returns the files of the newest committed state. The caller closes them. */
   DatabaseExport exportFiles() throws IOException;
 

@@ -250,6 +250,11 @@ final class RocksDatabase implements Database {
   }
 
   @Override
+  public SideLog openSideLog() {
+    return new SideLogFile(current);
+  }
+
+  @Override
   public DatabaseExport exportFiles() throws IOException {
     return RocksExport.create(getCurrent(), requireNonNull(directory.getParent()));
   }

@@ -22,7 +22,7 @@ abstract class SstCheckpointWriter implements CheckpointWriter {
   private static final String STAGED_SUFFIX = ".staged";
 
   /** Syncing this often leaves the log's fdatasync no backlog to wait behind. */
-  private static final int SYNC_BYTES = 1 << 20;
+  static final int SYNC_BYTES = 1 << 20;
 
   private final RocksInstance instance;
   private final ReplacementSpace.@Nullable Reservation reservation;

@@ -9,10 +9,12 @@ import java.util.function.Function;
 /** The settings of the storage layer. Each limit is for a whole node, shared by its replicas. */
 public final class StorageSettings {
   public static final Setting<Long> MEMTABLE_MEMORY =
-      Setting.addMinimum("32KiB", declareMemoryLimit(
-          "memtable_memory",
-          "25%",
-          "Native memory for writes that await a checkpoint. More means fewer checkpoints."));
+      Setting.addMinimum(
+          "32KiB",
+          declareMemoryLimit(
+              "memtable_memory",
+              "25%",
+              "Native memory for writes that await a checkpoint. More means fewer checkpoints."));
   public static final Setting<Long> READ_CACHE_MEMORY =
       declareMemoryLimit(
           "read_cache_memory",

@@ -16,6 +16,7 @@ import io.twofold.storage.state.LeaderState;
 import io.twofold.storage.state.LocalStore;
 import io.twofold.storage.state.MutationBatch;
 import io.twofold.storage.state.StorageResources;
+import io.twofold.storage.state.WarmKeyspaces;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -32,8 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Plays the storage of one node at a fixed rate, with real threads and RocksDB but no log or
- * network. The node has the budgets of a 2 GiB heap, and leads a third of its shards. It prints the
- * CPU time of each kind of thread for one operation, which is a check-in or one of its three rows.
+ * network. The node has the budgets of a 2 GiB heap, leads a third of its shards, and is the warm
+ * follower of another third. It prints the CPU time of each kind of thread for one operation, which
+ * is a check-in or one of its three rows.
  *
  * <p>Linux only. Arguments: a {@link Workload}, operations a second, seconds.
  */
@@ -90,6 +92,7 @@ public final class ApplyBenchmark {
     long segmentNumber;
     long checkpointDueMs = drawCheckpointTimeMs();
     boolean isCheckpointRunning;
+    @Nullable WarmKeyspaces warmKeyspaces;
 
     Replica(LocalStore store, CheckinRecords records) {
       this.store = store;
@@ -142,6 +145,7 @@ public final class ApplyBenchmark {
 
     void runIteration(byte[] input) {
       if (leader == null) {
+        store.pollWarmth(warmKeyspaces);
         store.apply(input);
       } else {
         runCalls(leader, new ByteReader(input));
@@ -232,6 +236,11 @@ public final class ApplyBenchmark {
         if (shardCount == 3) {
           leader.excludeFromCache(1);
         }
+      } else if (shard % 3 == 1) {
+        replicas.getLast().warmKeyspaces =
+            shardCount == 3
+                ? WarmKeyspaces.NONE
+                : new WarmKeyspaces(List.of((byte) 1, (byte) 2), List.of((byte) 1));
       }
     }
   }

@@ -41,7 +41,10 @@ final class SettingChangeTest {
     node.getHost()
         .setClusterConfig(
             SimulatedCluster.createConfig(
-                List.of(config.nodes().getFirst().roles()), config.shardCounts(), 1, INITIAL.with(key, value)));
+                List.of(config.nodes().getFirst().roles()),
+                config.shardCounts(),
+                1,
+                INITIAL.with(key, value)));
     node.getHost().machine().restart(CrashMode.PROCESS_KILL);
     node.world.runFor(5_000);
 

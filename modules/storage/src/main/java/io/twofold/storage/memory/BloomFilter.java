@@ -33,17 +33,32 @@ public final class BloomFilter {
     return keyCount;
   }
 
-  public void add(Key key) {
-    long word = words.get(getIndex(key));
-    long changed = word | getBits(key);
+  /** Adds a key by its {@link Key#getHash}, and returns whether that changed the filter. */
+  public boolean addHash(long hash) {
+    long word = words.get(getIndex(hash));
+    long changed = word | getBits(hash);
     if (changed != word) {
-      words.set(getIndex(key), changed);
+      words.set(getIndex(hash), changed);
       keyCount++;
     }
+    return changed != word;
   }
 
   public boolean mayContain(Key key) {
-    return (~words.get(getIndex(key)) & getBits(key)) == 0;
+    return (~words.get(getIndex(key.getHash())) & getBits(key.getHash())) == 0;
+  }
+
+  public long getWord(int index) {
+    return words.get(index);
+  }
+
+  /** With {@link #setKeyCount}, restores a stored filter. */
+  public void setWord(int index, long word) {
+    words.set(index, word);
+  }
+
+  public void setKeyCount(long count) {
+    keyCount = count;
   }
 
   /** Returns all memory to the pool. Any later access throws. */
@@ -51,14 +66,14 @@ public final class BloomFilter {
     words.release();
   }
 
-  private int getIndex(Key key) {
-    return (int) key.getHash() & (words.length() - 1);
+  private int getIndex(long hash) {
+    return (int) hash & (words.length() - 1);
   }
 
-  private static long getBits(Key key) {
+  private static long getBits(long hash) {
     long bits = 0;
     for (int i = 0; i < BITS_PER_KEY; i++) {
-      bits |= 1L << (key.getHash() >>> (Integer.SIZE + 6 * i));
+      bits |= 1L << (hash >>> (Integer.SIZE + 6 * i));
     }
     return bits;
   }

@@ -1,5 +1,8 @@
 package io.twofold.storage.state;
 
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Lookup;
 import io.twofold.storage.memory.Memtable;
 import io.twofold.storage.memory.TransientTable;
@@ -10,6 +13,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tables that take a store's committed batches, and the batches that they do not hold yet.
@@ -30,6 +34,7 @@ final class ActiveTables {
   private final AtomicInteger appliedCount = new AtomicInteger();
   private final TransientTable transients;
   private Memtable memtable;
+  private @Nullable StandbyCache standbyCache;
   private int previousKeyCount;
   private List<byte[]> batches = new ArrayList<>();
   private int batchBytes;
@@ -91,6 +96,26 @@ final class ActiveTables {
     memtables.lookUp(lookup);
   }
 
+  /** Returns whether {@link #add} could make the loop apply a chunk. */
+  boolean isWorkerBehind() {
+    return chunks.size() >= MAX_QUEUED_CHUNK_COUNT;
+  }
+
+  /** Applies all pending batches, and has the later ones update {@code cache} too. */
+  void setStandbyCache(@Nullable StandbyCache cache) {
+    flush();
+    standbyCache = cache;
+  }
+
+  synchronized boolean isCachedOnStandby(int keyspace) {
+    return requireNonNull(standbyCache).admitsKeyspace(keyspace);
+  }
+
+  /** See {@link StandbyCache#fill}. The pending batches will update both it and the memtable. */
+  synchronized void fillStandbyCache(Key key, byte[] storedValue, MemtableChain laterWrites) {
+    requireNonNull(standbyCache).fill(key, storedValue, laterWrites);
+  }
+
   TransientTable getTransients() {
     flush();
     return transients;
@@ -139,7 +164,7 @@ final class ActiveTables {
 
   private void applyBatches(List<byte[]> committed) {
     deletionCounter.add(
-        MutationApplier.getInstance().applyBatches(committed, memtable, transients));
+        MutationApplier.getInstance().applyBatches(committed, memtable, transients, standbyCache));
     appliedCount.addAndGet(committed.size());
     publishSizes();
   }

@@ -6,27 +6,26 @@ import io.twofold.storage.KeyRange;
 import io.twofold.storage.KeyValue;
 import io.twofold.storage.Page;
 import io.twofold.storage.memory.Key;
-import io.twofold.storage.memory.ReadCache;
-import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 
 /**
- * Fills a new leader's read cache by scanning, which is much cheaper than reading key by key. It
- * scans a keyspace once, when small values are often read from the disk there, and only until the
- * cache is half full.
+ * Fills a read cache with the small values of keyspaces by scanning, which is much cheaper than
+ * reading key by key.
  */
 final class CacheWarmer {
-  private static final int MAX_VALUE_BYTES = 256;
+  static final int MAX_VALUE_BYTES = 256;
+
   private static final InternalLimit PAGE_ENTRY_COUNT =
       new InternalLimit("warming_page_entry_count", 512, 1);
   private static final int PAGE_BYTES = 64 << 10;
-  private static final long PAUSE_MS = 1;
 
-  private final ReadCache cache;
   private final EventLoop loop;
   private final LocalStore store;
+  private final LongSupplier pauseMs;
+  private final IntPredicate acceptsKeyspace;
   private final Filler filler;
-  private final ReadRates readRates;
-  private final BitSet scannedKeyspaces = new BitSet();
   private boolean closed;
 
   /** Caches a key's newest value, given its value in a checkpoint and the writes since then. */
@@ -34,28 +33,34 @@ final class CacheWarmer {
     void fill(Key key, byte[] storedValue, MemtableChain laterWrites);
   }
 
+  /**
+   * @param pauseMs asked between two pages
+   * @param acceptsKeyspace ends the scan of a keyspace, as when the cache has no more room
+   */
   CacheWarmer(
-      ReadCache cache,
       EventLoop loop,
-      StorageResources resources,
       LocalStore store,
+      LongSupplier pauseMs,
+      IntPredicate acceptsKeyspace,
       Filler filler) {
-    this.cache = cache;
     this.loop = loop;
     this.store = store;
+    this.pauseMs = pauseMs;
+    this.acceptsKeyspace = acceptsKeyspace;
     this.filler = filler;
-    this.readRates = new ReadRates(loop, resources);
   }
 
-  /** Takes note of a disk read that found a value. */
-  void onValueRead(Key key, int valueLength) {
-    int keyspace = key.getKeyspace();
-    if (valueLength <= MAX_VALUE_BYTES
-        && !scannedKeyspaces.get(keyspace)
-        && !cache.isExcluded(key)
-        && readRates.countRead(keyspace)) {
-      scannedKeyspaces.set(keyspace);
-      readPage(KeyRange.ofKeyspace(keyspace), cache.getCapacityBytes() / 2);
+  /**
+   * Scans one keyspace after another.
+   *
+   * @param maxBytes ends the scan of a keyspace that has mostly large values
+   */
+  void scanKeyspaces(List<Byte> keyspaces, long maxBytes) {
+    if (!keyspaces.isEmpty()) {
+      readPage(
+          KeyRange.ofKeyspace(Byte.toUnsignedInt(keyspaces.getFirst())),
+          maxBytes,
+          () -> scanKeyspaces(keyspaces.subList(1, keyspaces.size()), maxBytes));
     }
   }
 
@@ -63,11 +68,9 @@ final class CacheWarmer {
     closed = true;
   }
 
-  /**
-   * @param remainingBytes ends a scan that finds mostly large values
-   */
-  private void readPage(KeyRange range, long remainingBytes) {
-    if (closed || remainingBytes <= 0 || cache.getUsedBytes() > cache.getCapacityBytes() / 2) {
+  private void readPage(KeyRange range, long remainingBytes, Runnable onEnded) {
+    if (closed || remainingBytes <= 0 || !acceptsKeyspace.test(range.from()[0] & 0xFF)) {
+      onEnded.run();
       return;
     }
     store.readPage(
@@ -78,7 +81,10 @@ final class CacheWarmer {
           long pageBytes = closed ? 0 : cachePage(page, laterWrites);
           if (page.isFull()) {
             KeyRange rest = range.startAfter(page.getLastKey());
-            loop.schedule(PAUSE_MS, () -> readPage(rest, remainingBytes - pageBytes));
+            loop.schedule(
+                pauseMs.getAsLong(), () -> readPage(rest, remainingBytes - pageBytes, onEnded));
+          } else {
+            onEnded.run();
           }
         });
   }

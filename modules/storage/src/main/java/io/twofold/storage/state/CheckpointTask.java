@@ -49,6 +49,7 @@ record CheckpointTask(
     try (HeaderWriter writer = new HeaderWriter(update, previous, filters::addStoredKey)) {
       memtable.writeTo(writer, previous.highestKeys(), resources.getCheckpointWindow());
       CheckpointHeader header = writer.writeHeader(metadata, transientKeyspaces);
+      filters.storeFilters(header);
       writer.commit();
       return new SharedCheckpoint(database.openCheckpoint(), header);
     }

@@ -17,6 +17,9 @@ import io.twofold.storage.memory.Key;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +27,10 @@ import org.jspecify.annotations.Nullable;
  * Filters that let a leader prove on its loop that no checkpoint has a key, which is the usual
  * answer for a transaction id without a time and for a new document.
  *
- * <p>A keyspace gets a filter once many disk reads find nothing there, and a larger one when that
- * happens again. The store's single writer thread fills it: with the keys of each checkpoint that
- * it writes from then on, and by a slow scan of the earlier ones. Filters are not stored.
+ * <p>A keyspace gets a filter once many disk reads find nothing there, or on a warm follower, and a
+ * larger one once it is overloaded. The store's single writer thread fills it: with the keys of
+ * each checkpoint that it writes from then on, and by a slow scan of the earlier ones. Large
+ * filters are {@link StoredFilters stored}.
  */
 final class KeyFilters {
   private static final int MIN_WORD_COUNT = 16;
@@ -37,7 +41,10 @@ final class KeyFilters {
 
   private static final InternalLimit SCAN_PAGE_BYTES =
       new InternalLimit("filter_scan_page_bytes", 256 << 10, 64);
-  private static final long SCAN_PAUSE_MS = 2;
+
+  /** A scan of fewer keys takes under a second. */
+  private static final InternalLimit MIN_STORED_KEY_COUNT =
+      new InternalLimit("stored_filter_key_count", 1 << 17, 1);
 
   private final Database database;
   private final EventLoop loop;
@@ -49,11 +56,17 @@ final class KeyFilters {
   /** The complete filters and the one being built. Owned by the writer thread. */
   private final List<BloomFilter> maintained = new ArrayList<>();
 
-  /** By keyspace, or empty while the replica does not lead. */
+  /** The complete ones, by keyspace. Owned by the writer thread. */
+  private final Map<Integer, BloomFilter> complete = new TreeMap<>();
+
+  private final StoredFilters stored;
+  private final Key storedKey = new Key();
+
+  /** By keyspace, or empty while the filters are disabled. */
   private @Nullable Keyspace[] keyspaces = {};
 
   private @Nullable Build currentBuild;
-  private long usedBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
 
   private static final class Keyspace {
     @Nullable BloomFilter filter;
@@ -92,20 +105,55 @@ final class KeyFilters {
     this.resources = resources;
     this.diskTasks = diskTasks;
     this.absentReadRates = new ReadRates(loop, resources);
+    this.stored =
+        new StoredFilters(
+            database,
+            resources.getCacheBudget().getBudgetBytes(),
+            loop.getLimit(MIN_STORED_KEY_COUNT));
     this.buildCounter = resources.getMeters().counter("twofold.storage.filters.built");
   }
 
+  /** Enables the filters, and loads those of the opened checkpoint before any other is written. */
+  void load(CheckpointHeader header) {
+    enable();
+    // No scan starts meanwhile.
+    Build loading = new Build(0, 0, 0);
+    currentBuild = loading;
+    DiskTasks.Task<List<BloomFilter>> task =
+        () -> {
+          List<BloomFilter> filters = stored.load(header, resources.getPool());
+          maintained.addAll(filters);
+          filters.forEach(filter -> complete.put(filter.getKeyspace(), filter));
+          return filters;
+        };
+    Consumer<List<BloomFilter>> onLoaded =
+        filters -> {
+          if (loading.equals(currentBuild)) {
+            currentBuild = null;
+            filters.forEach(filter -> adoptFilter(getState(filter.getKeyspace()), filter));
+          }
+        };
+    diskTasks.write(task, onLoaded, () -> onLoaded.accept(List.of()));
+  }
+
   void enable() {
-    keyspaces = new Keyspace[256];
+    if (keyspaces.length == 0) {
+      keyspaces = new Keyspace[256];
+    }
   }
 
   /** Drops all filters. A received snapshot would not be added to them. */
   void disable() {
+    if (keyspaces.length == 0) {
+      return;
+    }
     keyspaces = new Keyspace[0];
     currentBuild = null;
-    usedBytes = 0;
+    usedBytes.set(0);
     diskTasks.cleanUp(
         () -> {
+          stored.forgetFilters();
+          complete.clear();
           maintained.forEach(BloomFilter::release);
           maintained.clear();
         });
@@ -113,7 +161,7 @@ final class KeyFilters {
 
   /** Returns the size of the complete filters, by which the read cache shrinks. */
   long getUsedBytes() {
-    return usedBytes;
+    return usedBytes.get();
   }
 
   /** Returns false if the checkpoint lacks a key that no memtable has changed. */
@@ -124,25 +172,45 @@ final class KeyFilters {
 
   /** Takes note of a disk read of a leader that found nothing. */
   void onAbsentRead(int keyspace) {
-    if (absentReadRates.countRead(keyspace) && currentBuild == null) {
-      Keyspace state = requireNonNullElseGet(keyspaces[keyspace], Keyspace::new);
-      keyspaces[keyspace] = state;
-      startBuildIfUseful(keyspace, state);
+    if (absentReadRates.countRead(keyspace)) {
+      buildIfUseful(keyspace);
     }
+  }
+
+  /** Starts a scan unless one is running, or the keyspace has the best filter that it can have. */
+  void buildIfUseful(int keyspace) {
+    if (currentBuild == null) {
+      startBuildIfUseful(keyspace, getState(keyspace));
+    }
+  }
+
+  private Keyspace getState(int keyspace) {
+    Keyspace state = requireNonNullElseGet(keyspaces[keyspace], Keyspace::new);
+    keyspaces[keyspace] = state;
+    return state;
   }
 
   /** Adds a key that a checkpoint is about to store. Runs on the writer thread. */
   void addStoredKey(ByteSlice key) {
     for (int i = 0; i < maintained.size(); i++) {
-      if (maintained.get(i).getKeyspace() == (key.array()[key.offset()] & 0xFF)) {
-        maintained.get(i).add(new Key().wrap(key));
+      BloomFilter filter = maintained.get(i);
+      if (filter.getKeyspace() == (key.array()[key.offset()] & 0xFF)
+          && filter.addHash(storedKey.wrap(key).getHash())) {
+        stored.addHash(filter, storedKey.getHash());
       }
     }
   }
 
+  /** Precedes the commit of a checkpoint whose keys were added. Runs on the writer thread. */
+  void storeFilters(CheckpointHeader header) {
+    // The last key may be part of a large array.
+    storedKey.wrap(CheckpointHeader.KEY, 0, 1);
+    stored.store(List.copyOf(complete.values()), header);
+  }
+
   private void startBuildIfUseful(int keyspace, Keyspace state) {
     BloomFilter old = state.filter;
-    long maxBytes = resources.getCacheShare() / 2;
+    long maxBytes = resources.getCacheBudget().getStandbyShare();
     int maxWordCount =
         Integer.highestOneBit(Math.clamp(maxBytes / Long.BYTES, MIN_WORD_COUNT, 1 << 28));
     // At its full size, a new filter differs only by the keys that were deleted.
@@ -168,7 +236,9 @@ final class KeyFilters {
     Consumer<Progress> onPage =
         progress -> {
           if (progress == Progress.UNFINISHED) {
-            loop.schedule(SCAN_PAUSE_MS, () -> continueBuild(build, state));
+            loop.schedule(
+                resources.getScanPacer().reserveFilterPage(loop.nowMs()),
+                () -> continueBuild(build, state));
           } else if (build.equals(currentBuild)) {
             finishBuild(build, state, progress);
           }
@@ -182,16 +252,20 @@ final class KeyFilters {
     BloomFilter obsolete = progress == Progress.COMPLETE ? state.filter : built;
     state.isTooLarge = progress == Progress.TOO_LARGE;
     if (progress == Progress.COMPLETE) {
-      usedBytes +=
-          (long) Long.BYTES
-              * (built.getWordCount() - (obsolete == null ? 0 : obsolete.getWordCount()));
-      state.filter = built;
-      state.initialKeyCount = built.getKeyCount();
+      adoptFilter(state, built);
       buildCounter.increment();
     }
     if (obsolete != null) {
       diskTasks.cleanUp(() -> dropFilter(obsolete));
     }
+  }
+
+  private void adoptFilter(Keyspace state, BloomFilter filter) {
+    int addedWordCount =
+        filter.getWordCount() - (state.filter == null ? 0 : state.filter.getWordCount());
+    usedBytes.addAndGet((long) Long.BYTES * addedWordCount);
+    state.filter = filter;
+    state.initialKeyCount = filter.getKeyCount();
   }
 
   /** Runs on the writer thread, and so between two checkpoints. */
@@ -207,7 +281,7 @@ final class KeyFilters {
       page = newest.scan(build.remaining, Integer.MAX_VALUE, loop.getLimit(SCAN_PAGE_BYTES));
     }
     for (KeyValue entry : page.getEntries()) {
-      filter.add(Key.of(entry.key()));
+      filter.addHash(Key.of(entry.key()).getHash());
     }
     if (isOverloaded(filter) && build.wordCount < build.maxWordCount) {
       dropFilter(filter);
@@ -220,6 +294,7 @@ final class KeyFilters {
       return Progress.TOO_LARGE;
     }
     if (!page.isFull()) {
+      complete.put(build.keyspace, filter);
       return Progress.COMPLETE;
     }
     build.remaining = build.remaining.startAfter(page.getLastKey());

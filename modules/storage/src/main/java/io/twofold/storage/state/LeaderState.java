@@ -10,6 +10,7 @@ import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Lookup;
 import io.twofold.storage.memory.ReadCache;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +27,16 @@ public final class LeaderState {
   private static final InternalLimit MAX_BATCH_KEY_COUNT =
       new InternalLimit("disk_read_key_count", 32, 1);
 
+  /** A leader's scan saves more than it costs, so it does not wait for the node's other scans. */
+  private static final long WARMING_PAUSE_MS = 1;
+
   private final LocalStore store;
   private final EventLoop loop;
   private final ReadCache cache;
   private final CacheUpdater cacheUpdater;
   private final CacheWarmer warmer;
+  private final ReadRates smallReadRates;
+  private final BitSet scannedKeyspaces = new BitSet();
   private final UnappliedWrites unappliedWrites = new UnappliedWrites();
   private final Key key = new Key();
   private final ByteWriter valueBuffer = new ByteWriter();
@@ -45,7 +51,14 @@ public final class LeaderState {
     this.loop = loop;
     this.cache = cache;
     this.cacheUpdater = new CacheUpdater(cache, unappliedWrites);
-    this.warmer = new CacheWarmer(cache, loop, resources, store, this::completeRead);
+    this.warmer =
+        new CacheWarmer(
+            loop,
+            store,
+            () -> WARMING_PAUSE_MS,
+            _ -> cache.getUsedBytes() <= cache.getCapacityBytes() / 2,
+            this::completeRead);
+    this.smallReadRates = new ReadRates(loop, resources);
   }
 
   public void put(ByteSlice keyBytes, ByteSlice value) {
@@ -264,9 +277,21 @@ public final class LeaderState {
       if (storedValue == null) {
         store.onAbsentRead(missedKey);
       } else {
-        warmer.onValueRead(missedKey, storedValue.length);
+        onValueRead(missedKey, storedValue.length);
       }
       batch.get(i).callback().accept(completeRead(missedKey, storedValue, laterWrites));
+    }
+  }
+
+  /** Scans a keyspace once, when small values are often read from the disk there. */
+  private void onValueRead(Key readKey, int valueLength) {
+    int keyspace = readKey.getKeyspace();
+    if (valueLength <= CacheWarmer.MAX_VALUE_BYTES
+        && !scannedKeyspaces.get(keyspace)
+        && !cache.isExcluded(readKey)
+        && smallReadRates.countRead(keyspace)) {
+      scannedKeyspaces.set(keyspace);
+      warmer.scanKeyspaces(List.of((byte) keyspace), cache.getCapacityBytes() / 2);
     }
   }
 

@@ -17,7 +17,6 @@ import io.twofold.storage.ScanOrder;
 import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Lookup;
 import io.twofold.storage.memory.Memtable;
-import io.twofold.storage.memory.ReadCache;
 import io.twofold.storage.memory.TransientTable;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -66,6 +65,7 @@ public final class LocalStore {
   private final DiskTasks diskTasks;
   private final ByteWindow.Share scanShare;
   private final KeyFilters filters;
+  private final ReadMemory readMemory;
   private final LongAdder deletionCounter = new LongAdder();
   private final SpaceReclaimer reclaimer;
   private final FileSnapshotWriter fileWriter;
@@ -120,6 +120,7 @@ public final class LocalStore {
     this.diskTasks = new DiskTasks(name, loop, resources, onDamaged);
     this.scanShare = resources.openScanShare(task -> loop.execute(() -> diskTasks.runIfOpen(task)));
     this.filters = new KeyFilters(database, loop, resources, diskTasks);
+    this.readMemory = new ReadMemory(this, database, loop, resources, filters);
     this.reclaimer = new SpaceReclaimer(database, loop, diskTasks, deletionCounter);
     this.fileWriter = new FileSnapshotWriter(database, resources);
     this.checkpointCounter = resources.getMeters().counter("twofold.storage.checkpoints");
@@ -130,6 +131,7 @@ public final class LocalStore {
     this.tables = createTables(checkpoint.loadTransientKeys());
     this.checkpointFraction = loop.random().nextDouble(0.2, 0.8);
     resources.addStores(1);
+    readMemory.loadFilters(checkpoint.getHeader());
   }
 
   /** Returns the metadata of the newest durable checkpoint, or null if there is none. */
@@ -149,19 +151,24 @@ public final class LocalStore {
 
   /** Returns the state of a new leader, which is valid until {@link #endLeadership}. */
   public LeaderState beginLeadership() {
-    filters.enable();
-    database.setServesReads(true);
-    ReadCache cache = resources.acquireCache(filters, loop.random().nextLong());
-    leaderState = new LeaderState(this, loop, cache, resources);
+    leaderState = new LeaderState(this, loop, readMemory.beginLeadership(), resources);
     return leaderState;
   }
 
   public void endLeadership() {
     if (leaderState != null) {
-      filters.disable();
-      database.setServesReads(false);
-      resources.releaseCache(leaderState.close());
+      readMemory.endLeadership(leaderState.close());
       leaderState = null;
+    }
+  }
+
+  /**
+   * Keeps a follower ready to lead, or lets it cool down if {@code keyspaces} is null. Called
+   * several times a second, on a leader too.
+   */
+  public void pollWarmth(@Nullable WarmKeyspaces keyspaces) {
+    if (!diskTasks.isClosed()) {
+      readMemory.pollWarmth(keyspaces, tables);
     }
   }
 
@@ -202,9 +209,13 @@ public final class LocalStore {
     return diskTasks.isDiskFull() || resources.isOverBudget(reportedBytes, 1);
   }
 
-  /** Returns false while checkpoints are so far behind that applying must pause. */
+  /**
+   * Returns false while checkpoints are so far behind that applying must pause. A slow node's
+   * follower also pauses for its worker, which keeps its loop free to acknowledge entries.
+   */
   public boolean canApply() {
-    return !resources.isOverBudget(reportedBytes, HARD_LIMIT_FRACTION);
+    return !resources.isOverBudget(reportedBytes, HARD_LIMIT_FRACTION)
+        && !(resources.isNodeSlow() && leaderState == null && tables.isWorkerBehind());
   }
 
   /** Contributes the applied state to {@code lookup}, and completes it unless it needs the disk. */
@@ -582,6 +593,7 @@ public final class LocalStore {
     stopHandlers.forEach(loop::execute);
     scanShare.close();
     endLeadership();
+    readMemory.release();
     tables.release();
     retireLinksBefore(null);
     retiredLinks.forEach(link -> link.getMemtable().release());
@@ -593,6 +605,7 @@ public final class LocalStore {
   private void replaceState(SharedCheckpoint installed, List<byte[]> transientKeys) {
     Invariants.check(leaderState == null, "a leader installs no snapshot");
     cancelMirror("the replica has installed a snapshot");
+    readMemory.release();
     tables.release();
     active = new MemtableChain(createMemtable());
     tables = createTables(transientKeys);

@@ -7,6 +7,7 @@ import io.twofold.storage.memory.TransientTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies committed batches to a store's tables.
@@ -43,7 +44,11 @@ final class MutationApplier {
   }
 
   /** Returns the number of deletions of records that are not transient. */
-  int applyBatches(List<byte[]> batches, Memtable memtable, TransientTable transients) {
+  int applyBatches(
+      List<byte[]> batches,
+      Memtable memtable,
+      TransientTable transients,
+      @Nullable StandbyCache cache) {
     deletionCount = 0;
     mutationCount = 0;
     int byteCount = 0;
@@ -53,11 +58,11 @@ final class MutationApplier {
       while (reader.hasRemaining()) {
         group[mutationCount++].decode(reader);
         if (mutationCount == GROUP_SIZE) {
-          applyGroup(memtable, transients);
+          applyGroup(memtable, transients, cache);
         }
       }
       if (byteCount > BUFFER_REUSE_BYTES || i == batches.size() - 1) {
-        applyGroup(memtable, transients);
+        applyGroup(memtable, transients, cache);
         if (byteCount > BatchCodec.MAX_COMPRESSED_BYTES) {
           Arrays.stream(group).forEach(Mutation::clear);
         }
@@ -67,7 +72,8 @@ final class MutationApplier {
     return deletionCount;
   }
 
-  private void applyGroup(Memtable memtable, TransientTable transients) {
+  private void applyGroup(
+      Memtable memtable, TransientTable transients, @Nullable StandbyCache cache) {
     for (int i = 0; i < mutationCount; i++) {
       if (!group[i].isTransient()) {
         preloader.add(group[i].key);
@@ -77,6 +83,9 @@ final class MutationApplier {
     preloader.clear();
     for (int i = 0; i < mutationCount; i++) {
       applyMutation(group[i], memtable, transients);
+    }
+    if (cache != null) {
+      preloadChecksum += cache.applyGroup(group, mutationCount, preloader);
     }
     mutationCount = 0;
   }

@@ -14,7 +14,7 @@ final class ReadRates {
 
   ReadRates(EventLoop loop, StorageResources resources) {
     this.loop = loop;
-    this.frequentCount = resources.getFrequentReadCount();
+    this.frequentCount = resources.getCacheBudget().getFrequentReadCount();
   }
 
   /** Counts a read, and returns whether the keyspace has had many in the last few seconds. */

@@ -1,5 +1,6 @@
 package io.twofold.storage.state;
 
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.MemoryPlan;
@@ -7,7 +8,6 @@ import io.twofold.runtime.MemoryPool;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.Settings;
 import io.twofold.storage.StorageSettings;
-import io.twofold.storage.memory.ReadCache;
 import io.twofold.storage.memory.SlabPool;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,9 +38,6 @@ public final class StorageResources {
   /** Snapshot transfers have their own threads, so no scan or checkpoint delays them (R29). */
   private static final int TRANSFER_THREAD_COUNT = 4;
 
-  /** Keeps a cache within its record addresses, even if each record has a block to itself. */
-  private static final long MAX_CACHE_SHARE_BYTES = 3L << 30;
-
   private final ReadBacklog readBacklog;
   private final MemoryPlan memory;
   private final Executor appliers;
@@ -58,10 +55,11 @@ public final class StorageResources {
   private final Set<DiskTasks> tasksAwaitingSpace = ConcurrentHashMap.newKeySet();
   private final SlabPool pool;
   private final long memtableBudget;
-  private final long cacheBudget;
+  private final CacheBudget cacheBudget;
+  private final ScanPacer scanPacer = new ScanPacer();
   private final AtomicLong memtableBytes = new AtomicLong();
   private final AtomicInteger storeCount = new AtomicInteger();
-  private final AtomicInteger cacheCount = new AtomicInteger();
+  private volatile boolean isNodeSlow;
 
   public StorageResources(NodeRuntime runtime, Settings settings) {
     LZ4Factory.fastestInstance(); // Loads a native library, which would stall a loop.
@@ -82,31 +80,41 @@ public final class StorageResources {
     memory = runtime.getMemoryPlan(settings);
     readBacklog = new ReadBacklog(memory.getCapacityBytes(MemoryPool.DISK_READS));
     memtableBudget = settings.get(StorageSettings.MEMTABLE_MEMORY);
-    cacheBudget = settings.get(StorageSettings.READ_CACHE_MEMORY);
+    cacheBudget = new CacheBudget(settings.get(StorageSettings.READ_CACHE_MEMORY));
+    Gauge.builder("twofold.storage.standby.bytes", cacheBudget, CacheBudget::getStandbyBytes)
+        .description(
+            "Memory of the caches and filters of followers that are expected to lead next.")
+        .register(meters);
     meters.gauge("twofold.storage.memtable.bytes", memtableBytes);
     meters.gauge("twofold.storage.native.bytes", pool, SlabPool::getReservedBytes);
   }
 
-  /** Creates a cache that shares the budget equally with the others until it is released. */
-  ReadCache acquireCache(KeyFilters filters, long hashSeed) {
-    cacheCount.incrementAndGet();
-    return new ReadCache(
-        pool, hashSeed, () -> Math.max(0, getCacheShare() - filters.getUsedBytes()));
+  CacheBudget getCacheBudget() {
+    return cacheBudget;
   }
 
-  /** Returns one leader's equal part of the read cache budget. */
-  long getCacheShare() {
-    return Math.min(cacheBudget / Math.max(1, cacheCount.get()), MAX_CACHE_SHARE_BYTES);
+  ScanPacer getScanPacer() {
+    return scanPacer;
   }
 
-  /** Returns how many disk reads in a few seconds justify a scan. A small cache needs few. */
-  int getFrequentReadCount() {
-    return Math.clamp(cacheBudget >> 17, 1, 400);
+  /** Returns how many leaderships have begun on this node. */
+  public long getLeadershipCount() {
+    return cacheBudget.getLeadershipCount();
   }
 
-  void releaseCache(ReadCache cache) {
-    cache.release();
-    cacheCount.decrementAndGet();
+  /**
+   * Sets how much the work of followers and scans yields.
+   *
+   * @param isSlow whether the node's followers should do as little as possible
+   * @param hasBacklog whether background scans should yield to other work
+   */
+  public void setPressure(boolean isSlow, boolean hasBacklog) {
+    isNodeSlow = isSlow;
+    scanPacer.setBacklog(hasBacklog);
+  }
+
+  boolean isNodeSlow() {
+    return isNodeSlow;
   }
 
   /** Returns the size of a snapshot chunk. A node with little memory sends small ones. */

@@ -21,6 +21,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
@@ -41,6 +42,9 @@ class LocalStoreConcurrencyTest {
   private static final int ROUND_COUNT = 60;
   private static final int KEY_COUNT = 2_000;
   private static final int TRANSIENT_KEYSPACE = 3;
+  private static final int APPENDED_KEYSPACE = 2;
+  private static final WarmKeyspaces WARM_KEYSPACES =
+      new WarmKeyspaces(List.of((byte) 1, (byte) 2), List.of((byte) 1, (byte) 2));
   private static final Settings SETTINGS =
       Settings.DEFAULTS.with("memtable_memory", "256KiB").with("read_cache_memory", "64KiB");
 
@@ -82,6 +86,7 @@ class LocalStoreConcurrencyTest {
     NavigableMap<byte[], byte[]> expectedInView = new TreeMap<>(expected);
     int roundCount;
     boolean isRoundRunning;
+    boolean isWarm = true;
 
     /** While a scan reads keyspaces 2 and 3, only keyspace 1 is written. */
     boolean isScanRunning;
@@ -109,6 +114,8 @@ class LocalStoreConcurrencyTest {
           writeBatch();
         }
       }
+      // Every other store has a warm cache whenever it follows.
+      store.pollWarmth(isWarm ? WARM_KEYSPACES : null);
       if (!isRoundRunning && roundCount++ == ROUND_COUNT) {
         store.stop();
         completion.complete(true);
@@ -171,7 +178,7 @@ class LocalStoreConcurrencyTest {
         if (leader != null) {
           leader.delete(keySlice);
         }
-      } else if (choice < 500) {
+      } else if (choice < 500 && (key[0] == APPENDED_KEYSPACE || !isWarm)) {
         byte[] oldValue = expected.getOrDefault(key, new byte[0]);
         expected.put(key, new ByteWriter().writeRaw(oldValue).writeRaw(value).toByteArray());
         batch.append(keySlice, ByteSlice.of(value));
@@ -210,6 +217,10 @@ class LocalStoreConcurrencyTest {
         case 4, 5 -> {
           if (leader == null) {
             leader = store.beginLeadership();
+            for (int count = 0; count < KEY_COUNT; count++) {
+              byte[] key = drawKey(random.nextInt(1, 3));
+              leader.get(key, value -> assertThat(value).isEqualTo(expected.get(key)));
+            }
           } else {
             endLeadership();
           }
@@ -320,6 +331,7 @@ class LocalStoreConcurrencyTest {
       endLeadership();
       closeView();
       store.stop();
+      isWarm = !isWarm;
       store = openStore();
       checkRollback();
     }

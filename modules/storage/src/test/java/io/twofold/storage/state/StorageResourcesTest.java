@@ -16,7 +16,7 @@ class StorageResourcesTest {
 
     // An arena addresses 2^19 slabs or blocks, and a record of up to 8 KiB never takes a block of
     // its own.
-    assertThat(resources.getCacheShare()).isLessThan((1L << 19) * (8 << 10));
+    assertThat(resources.getCacheBudget().getLeaderShare()).isLessThan((1L << 19) * (8 << 10));
   }
 
   @Test

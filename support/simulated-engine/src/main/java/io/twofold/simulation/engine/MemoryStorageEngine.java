@@ -16,6 +16,7 @@ import io.twofold.storage.Mirror;
 import io.twofold.storage.Page;
 import io.twofold.storage.ReopenRequiredException;
 import io.twofold.storage.ScanOrder;
+import io.twofold.storage.SideLog;
 import io.twofold.storage.StorageEngine;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -47,6 +48,9 @@ public final class MemoryStorageEngine implements StorageEngine {
 
   /** By database, and then by identity. */
   private final Map<String, Map<String, byte[]>> receivedFiles = new TreeMap<>();
+
+  /** By database. They outlast even its replacement and deletion, which no reader may rely on. */
+  private final Map<String, MemorySideLog> sideLogs = new TreeMap<>();
 
   private final Set<String> damagedNames = new HashSet<>();
   private final Set<String> quarantinedNames = new TreeSet<>();
@@ -299,6 +303,11 @@ public final class MemoryStorageEngine implements StorageEngine {
       checkOpen();
       MemoryMirror mirror = new MemoryMirror(this, id);
       return mirror.isOpen() ? mirror : null;
+    }
+
+    @Override
+    public SideLog openSideLog() {
+      return sideLogs.computeIfAbsent(name, _ -> new MemorySideLog());
     }
 
     @Override

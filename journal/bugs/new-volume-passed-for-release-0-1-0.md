@@ -4,6 +4,6 @@
 
 **Cause.** `LegacyDirectory` took any entry there for data without a cluster identity, and the node stored that guess.
 
-**Fix.** It counts only the names that 0.1.0 wrote, and no listing includes `lost+found`, which only root may read.
+**Fix.** No listing includes `lost+found`, and hidden entries do not count. Counting only the names of segments and shards was tried first, but a directory that has lost those must not pass for a new one.
 
 **Test.** `SystemDiskTest.probeLeavesNoFileAndListingOmitsLostAndFound`.

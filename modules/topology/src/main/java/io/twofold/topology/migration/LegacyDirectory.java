@@ -31,17 +31,17 @@ public record LegacyDirectory(Disk disk, ClusterConfig config, int nodeId) {
    */
   public ClusterIdentity inferClusterIdentity(ClusterIdentity emptyClusterIdentity)
       throws IOException {
-    if (hasEntry("log", ".*\\.wal") || hasEntry("metadata", "[^.].*")) {
+    if (hasEntry("log") || hasEntry("metadata")) {
       return applyUpgradeId(emptyClusterIdentity.withUnconfirmedLegacy(nodeId));
     }
-    return hasEntry("checkpoints", "(metadata|coordinator|row|document).*")
+    return hasEntry("checkpoints")
         ? emptyClusterIdentity.withBackup(ClusterIdentity.LEGACY)
         : emptyClusterIdentity;
   }
 
-  /** A new volume may hold entries of its file system, such as {@code .snapshot}. */
-  private boolean hasEntry(String directory, String namePattern) throws IOException {
-    return disk.list(directory).stream().anyMatch(name -> name.matches(namePattern));
+  /** A new volume may hold hidden entries, such as {@code .snapshot}. No release writes one. */
+  private boolean hasEntry(String directory) throws IOException {
+    return disk.list(directory).stream().anyMatch(name -> !name.startsWith("."));
   }
 
   /** Checks what needs no peer. {@link LegacyHistory} tells similar clusters apart. */

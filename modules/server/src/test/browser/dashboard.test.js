@@ -422,3 +422,34 @@ test("the archive, zones, splits and an unfinished upgrade are shown", async () 
   assert.match(await page.locator("#shards").textContent(), /north/);
   await page.close();
 });
+
+test("the header is never green over an archive that fails, hangs or has no point", async () => {
+  const running = { url: "s3://bucket", latest_time: null, problem: null };
+  for (const [archive, style, text] of [
+    [{ ...running, state: "current", problem: "the store is full" }, "bad", "the archive has a problem"],
+    [{ ...running, state: "starting" }, "note", "the archive's state is starting"],
+    [null, "note", "the archive's state is unknown"],
+  ]) {
+    const page = await browser.newPage();
+    await page.route("**/v1/archive", (route) => archive && route.fulfill({ json: archive }));
+    await page.addInitScript(() => {
+      const recordGreen = () => (window.wasGreen ||= document.querySelector("#summary.good") !== null);
+      new MutationObserver(recordGreen).observe(document, { subtree: true, attributes: true });
+    });
+    await page.goto(url);
+
+    await page.locator(`#summary.${style}`).getByText(text).waitFor();
+    assert.equal(await page.evaluate(() => window.wasGreen), false);
+  }
+});
+
+test("index builds are shown, and a blocked one turns the header red", async () => {
+  const build = { store: "table trips", index: "by_day", built: false, problem: null };
+  const page = await openDashboard({
+    "/v1/inspection": (inspection) => (inspection.index_builds = [build, { ...build, index: "by_note", problem: HOSTILE_TEXT }]),
+  });
+
+  await page.locator("#summary.bad").getByText(/1 blocked index build.*1 index build/).waitFor();
+  await page.locator("#maintenance").getByText("Building index by_day of table trips").waitFor();
+  assert.ok((await page.locator("#maintenance .bad").textContent()).includes(HOSTILE_TEXT));
+});

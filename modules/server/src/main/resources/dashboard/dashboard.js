@@ -15,6 +15,8 @@ const MAX_LIST_LENGTH = 50;
 let token = "";
 let latestLookupNumber = 0;
 let archive = null;
+/** The status and the inspection on the page, or null if they are stale. */
+let shownData = null;
 let lastRefreshTimeMs = null;
 
 function createShardBadge(shard, nodeName) {
@@ -62,14 +64,29 @@ function describeArchive(archive) {
   return archive.url === null ? "No archive is running" : `The archive is ${archive.state}${range}${archive.problem === null ? "" : `: ${archive.problem}`}`;
 }
 
-const hasArchiveProblem = () =>
-  archive !== null && !["current", "stopped"].includes(archive.state) && !(archive.state === "starting" && archive.problem === null);
+const isArchiveHealthy = () => archive?.state === "stopped" || (archive?.state === "current" && archive.problem === null);
+/** Neither an archive without a point nor one whose status has not arrived is known to work. */
+const isArchivePending = () => archive === null || (archive.state === "starting" && archive.problem === null);
+const hasArchiveProblem = () => !isArchiveHealthy() && !isArchivePending();
 
-/** Shows the archive, the splits and an unfinished upgrade. */
-function renderMaintenance(status) {
+function summarizeArchive() {
+  if (isArchiveHealthy()) {
+    return [];
+  }
+  return [archive?.state === "current" ? "the archive has a problem" : `the archive's state is ${archive?.state ?? "unknown"}`];
+}
+
+function describeIndexBuild({ store, index, built, problem }) {
+  const activity = built ? `Checking the constraint of index ${index} of ${store}` : `Building index ${index} of ${store}`;
+  return problem === null ? activity : `${activity} is blocked: ${problem}`;
+}
+
+/** Shows the archive, the index builds, the splits and an unfinished upgrade. */
+function renderMaintenance(status, inspection) {
   const advised = status.shards.filter((shard) => shard.split_advised).map(({ shard }) => shard);
   const lines = [
     [hasArchiveProblem() ? "bad" : "note", archive && describeArchive(archive)],
+    ...inspection.index_builds.map((build) => [build.problem === null ? "" : "bad", describeIndexBuild(build)]),
     ["", status.pending_splits.length > 0 && `Pending splits: ${status.pending_splits.join(", ")}`],
     ["bad", status.split_failure && `The last split failed: ${status.split_failure}`],
     ["", advised.length > 0 && `Large or busy enough to split: ${advised.join(", ")}`],
@@ -216,14 +233,18 @@ function summarizeCluster(status, inspection) {
     [status.shards.filter((shard) => shard.lacks_database).length, " shard(s) cannot use their database"],
     [status.nodes.filter((node) => node.warnings.length > 0).length, " node(s) with a warning"],
     [inspection.unanswered_shards.length, " shard(s) did not answer and are missing from the lists"],
+    [inspection.index_builds.filter((build) => build.problem !== null).length, " blocked index build(s)"],
   ]
     .filter(([count]) => count > 0)
     .map(([count, text]) => count + text)
-    .concat(status.nodes.filter((node) => node.slow).map((node) => `${node.name} is slow`))
-    .concat(hasArchiveProblem() ? [`the archive's state is ${archive.state ?? "unknown"}`] : []);
+    .concat(status.nodes.filter((node) => node.slow).map((node) => `${node.name} is slow`));
+  const buildCount = inspection.index_builds.filter((build) => build.problem === null).length;
+  const builds = buildCount > 0 ? [`${buildCount} index build(s)`] : [];
+  const isHealthy = status.healthy && upCount === status.nodes.length && problems.length === 0 && !hasArchiveProblem();
+  const healthyState = isArchivePending() ? "note" : "good";
   renderSummary(
-    [`${upCount} of ${status.nodes.length} nodes up, ${ledCount} of ${status.shards.length} shards have a leader`, ...problems].join("; "),
-    status.healthy && upCount === status.nodes.length && problems.length === 0 ? "good" : "bad",
+    [`${upCount} of ${status.nodes.length} nodes up, ${ledCount} of ${status.shards.length} shards have a leader`, ...problems, ...summarizeArchive(), ...builds].join("; "),
+    isHealthy ? healthyState : "bad",
     false,
   );
 }
@@ -244,6 +265,10 @@ async function fetchJson(path) {
 /** The archive's status needs the metadata shard, so the page does not wait for it. */
 async function refreshArchive() {
   archive = await fetchJson("v1/archive").catch((error) => ({ problem: error.message }));
+  if (shownData !== null && !getElement("pause").checked) {
+    summarizeCluster(shownData.status, shownData.inspection);
+    renderMaintenance(shownData.status, shownData.inspection);
+  }
 }
 
 async function refreshPage() {
@@ -259,11 +284,13 @@ async function refreshPage() {
     renderWarnings(status);
     renderShards(status);
     renderDatabases(status);
-    renderMaintenance(status);
+    renderMaintenance(status, inspection);
     renderInspection(inspection, status);
     getElement("content").hidden = false;
     lastRefreshTimeMs = Date.now();
+    shownData = { status, inspection };
   } catch (error) {
+    shownData = null;
     const age = lastRefreshTimeMs === null ? "" : `. The data below is ${formatDuration(Date.now() - lastRefreshTimeMs)} old`;
     renderSummary(`No current data from this node: ${error.message}${age}`, "bad", true);
   }
@@ -311,6 +338,7 @@ getElement("login").addEventListener("submit", (event) => {
 });
 
 getElement("pause").addEventListener("change", ({ target }) => {
+  shownData = null;
   renderSummary(target.checked ? `Paused at ${new Date().toLocaleTimeString()}: the cluster's present state is unknown` : "Loading", "note", true);
 });
 

@@ -14,6 +14,17 @@ public final class InspectionProtos {
   public static Proto.Inspection toProto(Inspection inspection) {
     Proto.Inspection.Builder proto =
         Proto.Inspection.newBuilder().addAllUnansweredShards(inspection.unansweredShards());
+    for (Inspection.IndexBuild build : inspection.indexBuilds()) {
+      Proto.Inspection.IndexBuild.Builder entry =
+          proto
+              .addIndexBuildsBuilder()
+              .setStore(build.store())
+              .setIndex(build.index())
+              .setBuilt(build.built());
+      if (build.problem() != null) {
+        entry.setProblem(build.problem());
+      }
+    }
     for (Inspection.OpenTransaction open : inspection.transactions()) {
       Proto.Inspection.OpenTransaction.Builder entry =
           proto
@@ -100,7 +111,15 @@ public final class InspectionProtos {
             traffic ->
                 new Inspection.Traffic(
                     traffic.getNode(), traffic.getRepliesMap(), traffic.getLatencyBucketsMap())),
-        List.copyOf(proto.getUnansweredShardsList()));
+        List.copyOf(proto.getUnansweredShardsList()),
+        convert(
+            proto.getIndexBuildsList(),
+            build ->
+                new Inspection.IndexBuild(
+                    build.getStore(),
+                    build.getIndex(),
+                    build.getBuilt(),
+                    build.hasProblem() ? build.getProblem() : null)));
   }
 
   private static Inspection.OpenTransaction fromProto(Proto.Inspection.OpenTransaction proto) {

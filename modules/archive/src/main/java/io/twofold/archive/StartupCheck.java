@@ -1,6 +1,5 @@
 package io.twofold.archive;
 
-import io.twofold.archive.driver.ArchiveDriver;
 import io.twofold.archive.driver.DriverContext;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ShardId;
@@ -25,6 +24,10 @@ public final class StartupCheck {
 
   private static final int POLL_INTERVAL_MS = 20;
   private static final int CALL_TIMEOUT_MS = 500;
+
+  /** The longest that a coordinator shard waits for a metadata shard that does not answer. */
+  private static final int LEADER_TIMEOUT_MS = 5_000;
+
   private static final TransactionError PENDING_ERROR =
       new TransactionError(
           ErrorCode.UNAVAILABLE, "this node has just started, and the archive is being checked");
@@ -32,6 +35,9 @@ public final class StartupCheck {
   private final DriverContext context;
   private final Topology topology;
   private volatile boolean isDone;
+
+  /** When the leader last answered that it has no verdict yet. */
+  private volatile long answeredAtMs = Long.MIN_VALUE;
 
   StartupCheck(DriverContext context) {
     this.context = context;
@@ -43,10 +49,12 @@ public final class StartupCheck {
     context.loop().execute(this::pollLeader);
   }
 
-  /** Delays a coordinator shard's service, for a limited time since the leader may be down. */
+  /**
+   * Delays a coordinator shard's service until the verdict, or while the leader is down for a
+   * limited time.
+   */
   public LeaderService guardService(LeaderService service) {
-    return store ->
-        startOnceDone(store, service, store.loop().nowMs() + ArchiveDriver.LOSS_CHECK_TIMEOUT_MS);
+    return store -> startOnceDone(store, service, store.loop().nowMs());
   }
 
   /** Returns why snapshots and the feed, which the coordinators do not refuse, get no answer. */
@@ -56,9 +64,9 @@ public final class StartupCheck {
         : topology.findLossError();
   }
 
-  private void startOnceDone(ReplicatedStore store, LeaderService service, long deadlineMs) {
-    if (isPending() && store.loop().nowMs() < deadlineMs) {
-      store.loop().schedule(POLL_INTERVAL_MS, () -> startOnceDone(store, service, deadlineMs));
+  private void startOnceDone(ReplicatedStore store, LeaderService service, long startMs) {
+    if (isPending() && store.loop().nowMs() < Math.max(startMs, answeredAtMs) + LEADER_TIMEOUT_MS) {
+      store.loop().schedule(POLL_INTERVAL_MS, () -> startOnceDone(store, service, startMs));
     } else {
       service.start(store);
     }
@@ -83,6 +91,9 @@ public final class StartupCheck {
             .whenCompleteAsync(
                 (hasVerdict, failure) -> {
                   isDone = failure == null && hasVerdict;
+                  if (failure == null && needsCheck(topology.getMetadata())) {
+                    answeredAtMs = context.loop().nowMs();
+                  }
                   if (!isDone) {
                     context.loop().schedule(POLL_INTERVAL_MS, this::pollLeader);
                   }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param locks those that block or have refused a request first, then the longest held
  * @param deadlocks newest first
  * @param unansweredShards the shards that are missing from this inspection
+ * @param indexBuilds the indexes that do not serve yet, and the constraints that are being checked
  */
 public record Inspection(
     List<OpenTransaction> transactions,
@@ -25,9 +26,22 @@ public record Inspection(
     List<HotKey> hotKeys,
     List<Deadlock> deadlocks,
     List<Traffic> traffic,
-    List<String> unansweredShards) {
+    List<String> unansweredShards,
+    List<IndexBuild> indexBuilds) {
   public static final Inspection EMPTY =
       new Inspection(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+
+  /** Creates an inspection without index builds. */
+  public Inspection(
+      List<OpenTransaction> transactions,
+      List<InDoubtAttempt> inDoubt,
+      List<LockedKey> locks,
+      List<HotKey> hotKeys,
+      List<Deadlock> deadlocks,
+      List<Traffic> traffic,
+      List<String> unansweredShards) {
+    this(transactions, inDoubt, locks, hotKeys, deadlocks, traffic, unansweredShards, List.of());
+  }
 
   /** How far a transaction has come. */
   public enum State {
@@ -111,6 +125,20 @@ public record Inspection(
    * @param latencyBuckets for upper bounds in microseconds, the sampled requests within that bound
    */
   public record Traffic(String node, Map<String, Long> replies, Map<Long, Long> latencyBuckets) {}
+
+  /**
+   * An unfinished index.
+   *
+   * @param store such as {@code table billing}
+   * @param built whether lookups are served, and only its constraint is still being checked
+   * @param problem why the build cannot finish until a record changes, or null
+   */
+  public record IndexBuild(String store, String index, boolean built, @Nullable String problem) {}
+
+  public Inspection withIndexBuilds(List<IndexBuild> builds) {
+    return new Inspection(
+        transactions, inDoubt, locks, hotKeys, deadlocks, traffic, unansweredShards, builds);
+  }
 
   public Optional<OpenTransaction> findTransaction(String attempt) {
     return transactions.stream().filter(open -> open.attempt.equals(attempt)).findFirst();

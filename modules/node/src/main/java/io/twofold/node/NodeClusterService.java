@@ -34,6 +34,7 @@ final class NodeClusterService implements ClusterService {
   private static final int MAX_USED_VALUE_COUNT = 2;
 
   private final ClusterInspector inspector;
+  private final IndexBuildInspector indexBuilds;
   private final ShardMap foundingMap;
   private final Topology topology;
   private final SchemaChanger schemaChanger;
@@ -56,6 +57,7 @@ final class NodeClusterService implements ClusterService {
       RowBinder rowBinder,
       DocumentBinder documentBinder) {
     this.inspector = inspector;
+    this.indexBuilds = new IndexBuildInspector(schemaChanger);
     this.foundingMap = foundingMap;
     this.topology = topology;
     this.schemaChanger = schemaChanger;
@@ -158,7 +160,7 @@ final class NodeClusterService implements ClusterService {
 
   @Override
   public CompletableFuture<Inspection> inspect() {
-    return inspector.inspect();
+    return inspector.inspect().thenCombine(indexBuilds.listBuilds(), Inspection::withIndexBuilds);
   }
 
   @Override

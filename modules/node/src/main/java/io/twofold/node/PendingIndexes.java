@@ -204,14 +204,14 @@ record PendingIndexes(
   }
 
   private CompletableFuture<Catalog> pollShards(Catalog catalog, int remainingCount) {
-    Operation lookup = createEmptyLookup(getIndex(catalog));
+    Operation lookup = createEmptyLookup(store, getIndex(catalog));
     return reads
         .submit(new Request.OneShot(null, List.of(lookup)))
         .thenCompose(reply -> handleReply(catalog, reply, remainingCount - 1));
   }
 
   /** No value is below null. */
-  private Operation createEmptyLookup(Index index) {
+  static Operation createEmptyLookup(StoreName store, Index index) {
     String first = index.columns().getFirst();
     return store.isTable()
         ? new Operation.RowScan(

@@ -512,6 +512,73 @@ class ArchiveTest {
     assertThat(getStatus().state()).isEqualTo(State.DIVERGED);
   }
 
+  /** B11. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void clusterOnOldDisksServesNoStaleReadWhileTheStoreIsSlow(int count) {
+    rollBackArchivedCluster(count);
+    store.setCondition(Condition.HEALTHY);
+    setStoreBlocked(true);
+    world.runFor(3_000);
+
+    for (long endMs = world.nowMs() + 40_000; world.nowMs() < endMs; world.runFor(1_000)) {
+      assertThat(readRow().isCommitted()).isFalse();
+    }
+    setStoreBlocked(false);
+    world.runFor(3_000);
+    assertThat(readRow().error().message()).isEqualTo(ClusterStatus.LOSS_WARNING);
+  }
+
+  /** B11. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebootedClusterServesOnceAHungStoreHasTimedOutOrItsArchiveIsStopped(boolean isStopped) {
+    startArchive("14d");
+    trial.awaitNextPoint();
+    setStoreBlocked(true);
+    cluster.hosts().forEach(host -> host.machine().restart(CrashMode.POWER_LOSS));
+    world.runFor(10_000);
+    assertThat(getStatus().problem()).contains("serves no transaction");
+
+    if (isStopped) {
+      stopArchive();
+    }
+    world.runFor(isStopped ? 1_000 : 55_000);
+
+    assertThat(readRow().isCommitted()).isTrue();
+  }
+
+  /** B11. */
+  @Test
+  void restartWithoutARebootDoesNotWaitForAHungStore() {
+    startArchive("14d");
+    trial.awaitNextPoint();
+    setStoreBlocked(true);
+    cluster.hosts().forEach(host -> host.machine().restart(CrashMode.PROCESS_KILL));
+    world.runFor(3_000);
+
+    assertThat(readRow().isCommitted()).isTrue();
+  }
+
+  @Test
+  void archiveThatHangsBeforeItsFirstPointIsBehind() {
+    startArchive("14d");
+    setStoreBlocked(true);
+    world.runFor(10_000);
+
+    ArchiveStatus status = getStatus();
+
+    assertThat(status.latestTime()).isNull();
+    assertThat(status.state()).isEqualTo(State.BEHIND);
+    assertThat(status.problem()).contains("does not answer");
+  }
+
+  private void setStoreBlocked(boolean isBlocked) {
+    for (Host host : cluster.hosts()) {
+      host.machine().blockWorkers(name -> isBlocked && name.equals("archive-driver"));
+    }
+  }
+
   /** B11. The copy of the latest point has a number that the cluster has not recorded. */
   @Test
   void rebootedClusterThatHasAllEntriesOfAnUnrecordedPointServes() {

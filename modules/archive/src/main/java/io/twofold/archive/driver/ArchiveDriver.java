@@ -35,8 +35,17 @@ public final class ArchiveDriver {
   public static final InternalLimit POINT_INTERVAL_MS =
       new InternalLimit("archive_point_interval_ms", 2_000, 100);
 
-  /** The longest that a cluster waits for the store after a reboot (B11). */
-  public static final int LOSS_CHECK_TIMEOUT_MS = 5_000;
+  /**
+   * After a reboot, a store that has not answered within this time counts as failed (B11). A call
+   * of a file system has no timeout of its own.
+   */
+  private static final int LOSS_CHECK_TIMEOUT_MS = 60_000;
+
+  private static final String SLOW_STORE_PROBLEM = "the store is slow or does not answer";
+  private static final String PENDING_CHECK_PROBLEM =
+      SLOW_STORE_PROBLEM
+          + ", and after a reboot the cluster serves no transaction until it has read the latest point, for at most %d s; archive stop ends that wait"
+              .formatted(LOSS_CHECK_TIMEOUT_MS / 1_000);
 
   public static final String DIVERGENCE_PROBLEM =
       "the cluster lacks committed entries that the archive has, as on an old disk; restore the archive, or accept the loss and start one at another location";
@@ -80,6 +89,7 @@ public final class ArchiveDriver {
   private @Nullable String pointProblem;
   private @Nullable String pruningProblem;
   private long prunedAtMs;
+  private long roundStartedAtMs;
   private long nextWarningMs;
   private boolean isPruning;
   private boolean isClosed;
@@ -95,6 +105,7 @@ public final class ArchiveDriver {
     this.target = target;
     this.startedAtMs = loop.nowMs();
     this.latestAtMs = startedAtMs;
+    this.roundStartedAtMs = startedAtMs;
     this.prunedAtMs = loop.nowMs() - MAX_PRUNING_INTERVAL_MS;
     this.nextWarningMs = loop.nowMs() + MAX_LAG_MS;
     warningTimer = loop.scheduleRepeating(MAX_LAG_MS, this::warnOfProblem);
@@ -165,8 +176,9 @@ public final class ArchiveDriver {
     int baselessCount = writer == null ? 0 : writer.countShardsWithoutBase();
     ArchiveStatus.State state;
     if (latestTime == null) {
+      boolean isRoundOverdue = loop.nowMs() - roundStartedAtMs > MAX_LAG_MS;
       state =
-          writer == null && pointProblem != null
+          isRoundOverdue || (writer == null && pointProblem != null)
               ? ArchiveStatus.State.BEHIND
               : ArchiveStatus.State.STARTING;
     } else if (baselessCount > 0) {
@@ -184,10 +196,11 @@ public final class ArchiveDriver {
             .or(() -> writer == null ? Optional.empty() : writer.findBaseProblem())
             .or(() -> Optional.ofNullable(pruningProblem))
             .or(() -> Optional.of(RAISED_TIME_PROBLEM).filter(_ -> isTimeRaised))
-            .orElse(
-                state == ArchiveStatus.State.BEHIND
-                    ? "the store is slow or does not answer"
-                    : null);
+            .or(
+                () ->
+                    Optional.of(hasCheckedForLoss ? SLOW_STORE_PROBLEM : PENDING_CHECK_PROBLEM)
+                        .filter(_ -> state == ArchiveStatus.State.BEHIND))
+            .orElse(null);
     return new ArchiveStatus(
         state,
         target.url(),
@@ -212,6 +225,7 @@ public final class ArchiveDriver {
     if (isClosed) {
       return;
     }
+    roundStartedAtMs = loop.nowMs();
     long nextRoundMs = loop.nowMs() + loop.getLimit(POINT_INTERVAL_MS);
     var _ =
         prepareWriter()

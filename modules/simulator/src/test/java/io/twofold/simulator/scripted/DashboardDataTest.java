@@ -284,6 +284,25 @@ final class DashboardDataTest extends ScriptedCluster {
     assertThat(waitFor(inspection).unansweredShards()).isEmpty();
   }
 
+  @Test
+  void indexIsListedUntilItIsBuilt() {
+    startCluster(StoreKind.ROWS);
+    // A build waits for the writers that precede its index.
+    String writer = beginWith(ID, first.increment());
+    SchemaChange addition =
+        new SchemaChange.AddIndex(StoreKind.TABLE, "by_count", List.of("count"));
+    CompletableFuture<?> added = getGateway().node().cluster().changeSchema(addition);
+    world.runFor(500);
+
+    assertThat(inspectCluster().indexBuilds())
+        .containsExactly(
+            new Inspection.IndexBuild("table " + StoreKind.TABLE, "by_count", false, null));
+
+    call(new Request.Rollback(writer));
+    waitFor(added);
+    assertThat(inspectCluster().indexBuilds()).isEmpty();
+  }
+
   private void assertLockTimeout(Operation write) {
     assertThat(call(createOneShot(createId(), 50, write)).error().code())
         .isEqualTo(ErrorCode.LOCK_TIMEOUT);

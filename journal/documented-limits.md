@@ -11,14 +11,14 @@ A review of release 0.6.0 listed the faults that its manual and journal already 
 | 1.2 | An exception handler discarded a trigger's write | [Fixed](bugs/exception-handler-discarded-a-triggers-write.md), also for [a write that fails](bugs/handler-hid-a-failed-write.md) |
 | 1.3 | Two clock errors expired every timed id | [Fixed](bugs/two-clock-errors-expired-every-id.md) |
 | 1.4 | A copy took over the databases | [Fixed](bugs/copy-took-the-database-of-a-stopped-cluster.md). Impossible for a clone of whole machines, which observes the same as a rebooted original. |
-| 1.5 | Fast clocks deleted rows early | [Fixed](bugs/policy-under-a-fast-clock-deleted-fresh-rows.md) after a jump, which is only slewed: it may be the correction of slow clocks. Impossible for a node that starts under fast clocks, which equals downtime; listed as open. |
-| 1.6 | The cluster served after its archive showed a loss | [Fixed](bugs/cluster-served-after-its-archive-diverged.md). Impossible while the store fails; listed as open. |
+| 1.5 | Fast clocks deleted rows early | [Fixed](bugs/policy-under-a-fast-clock-deleted-fresh-rows.md) after a jump, which is only slewed: it may be the correction of slow clocks. Impossible for a node that starts under fast clocks, which equals downtime. |
+| 1.6 | The cluster served after its archive showed a loss | [Fixed](bugs/cluster-served-after-its-archive-diverged.md). Impossible while the store fails. |
 | 1.7 | An only replica served an older directory | [Narrowed](bugs/only-replica-served-an-older-directory.md). Impossible if no other disk has changed since the copy. Closing the last 100 ms would stop a shard with its peer. |
 | 1.8 | Old images of all replicas form a rival | [Impossible](bugs/removed-nodes-on-old-images-formed-a-rival.md): until a member reaches them, they observe an ordinary reboot. |
 | 1.9 | A recovery on an old survivor loses a whole transaction | Impossible: no reachable byte differs from a history without it (`lossWithoutATraceIsWholeAndItsDirectoriesStayOut`). |
 | 1.10 | Another program's write overwrites a commit | Impossible to prevent: the database's owner can remove any guard. The store stops until an operator repairs or accepts it. A repair from the retained flushes was not tried, since it would undo an intended write. |
 | 1.11 | The database loses flushed data | Fixed within the replay window, for [MongoDB](bugs/older-mongodb-lost-acknowledged-documents.md) and for [a lagging standby](bugs/attachment-ignored-lagging-standbys.md). Impossible beyond it, where no copy is left. [Open](bugs/state-before-an-attachment-stopped-every-collection.md) for a state that precedes an attachment or the like. |
-| 1.12 | Old clients are admitted | [Fixed](bugs/old-client-charged-twice-across-a-restore.md) for a restore. Open for 0.3.0 and earlier: their requests equal those of a correct program that sends no optional header. |
+| 1.12 | Old clients are admitted | [Fixed](bugs/old-client-charged-twice-across-a-restore.md) for a restore. Impossible for 0.3.0 and earlier: they set no header or user agent of their own, so their requests equal those of a correct program that sends no optional header. |
 | 1.13 | The import of one file is visible in part | No bug: its batches are ordinary transactions in a store that stays in use. An export's import is atomic. |
 | 1.14 | A restore changed the type of a small `long` id | [Fixed](bugs/small-long-id-became-an-int.md) |
 | 1.15 | A sequence repeated after a promotion | [Fixed](bugs/sequence-repeated-after-a-promotion.md) |

@@ -8,26 +8,11 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | Trigger | Name | Test |
 |---|---|---|
 | Former directories start beside an unmoved node while no database answers, and restart later, or that node had kept its lease. | [`history7-3`](bugs/former-directories-served-while-the-moved-nodes-were-stopped.md) | `IsolatedCopyTest.formerDirectoriesThatRestartAfterAnOutageOfTheDatabasesServeNoStaleRead` |
-| A table gets an expiry policy while most clocks have been ahead since the node's start, and the caller sends no correct time. | [`transfer6-10`](bugs/policy-under-a-fast-clock-deleted-fresh-rows.md) | `RecordExpiryTest.rowPolicyDeletesNoFreshRowAfterAStartUnderFastClocks` |
-| A cluster starts on old disks while its archive's store fails. | [`transfer6-11`](bugs/cluster-served-after-its-archive-diverged.md) | `ArchiveTest.clusterOnOldDisksServesNoStaleReadWhileTheStoreIsUnreachable` |
 | Most replicas start on old images, and a lost commit reaches its other voter only after that has answered them. | [`history6-1`](bugs/old-images-were-read-beside-a-shard-that-they-had-not-heard.md) | `LateAnswerTest.oldImagesServeNoHalfTransactionWhoseCommitReachesTheOtherVoterLater` |
 | All nodes start on images from before the metadata shard moved to added nodes, which return later. | [`last9-1`](bugs/images-of-all-founders-served-beside-a-later-member.md) | `LostMemberTest.imagesOfStoreNodesStopWhenTheLaterCoordinatorsReturn` |
 | Images pass the metadata version of a later member, and add it before its return, restart without it, or are salvaged. | [`repairs10-1`](bugs/adding-a-lost-member-deleted-its-replicas.md) | `LostMemberTest.imagesThatAddTheMemberBeforeItsReturnStop`, `LostMemberTest.imagesThatPassedTheVersionOfTheMemberCanBeSalvaged` |
 | A node returns to its current directory beside former directories that resumed during an outage. | [`repairs10-3`](bugs/current-directory-followed-the-former-ones.md) | `IsolatedCopyTest.currentDirectoryThatReturnsBesideAFormerOneServesNoStaleRead` |
 | The metadata shard starts on images that lack only a schema change. | [No comparison of catalogs](bugs/images-lost-a-schema-change-unnoticed.md) | `LostMemberTest.imagesThatLackOnlyASchemaChangeStop` |
-| MongoDB returns to a state from before an attachment, a foreign write, a detachment or a split, or a former primary whose timeline the role cannot read starts again. | [Timelines](bugs/former-primary-without-wal-functions-was-used.md), [`transfer6-12`](bugs/state-before-an-attachment-stopped-every-collection.md) | `DeferredWritesTest.stateFromBeforeAnAttachmentStopsNoOtherCollection`, `ListedStandbyTest.formerPrimaryIsRefusedWithoutAReadableTimeline`. None for the other states, where the stop is the safe result |
-| MongoDB returns to a state from before a creation that stayed pending while MongoDB was reachable. | [`clients10-5`](bugs/pending-creation-prevented-a-replay.md) | `DeferredWritesTest.creationThatStaysPendingPreventsNoReplay` |
-| A Java client or command of 0.3.0 or earlier is used. | [Row 1.12](documented-limits.md#1-lost-data-and-wrong-answers) | None: the faults are inside those released clients |
-| A CSV file has a null mark, and an empty field in a string column. | [`operator10-4`](bugs/empty-field-beside-a-null-mark-is-no-default.md) | `DatabaseExportImportTest.emptyFieldBesideANullMarkIsTheDefaultOfAString` |
-| A null mark meets a literal default that the catalog lacks. | [`stores10-5`](bugs/null-mark-for-a-trigger-was-refused.md) | `UnrecordedDefaultTest.nullMarkIsNotALongLiteralDefault` |
-| An export goes into another type that is held as text and cannot express its value. | [`tools10-4`](bugs/import-rounded-exported-values.md) | `ImportRoundingTest.offsetThatTheTypeWouldDropStopsTheImport` |
-| A constant default changes in PostgreSQL, and a write follows at once or goes to a copy. | [`clients10-3`](bugs/changed-constant-default-is-ignored.md) | `UnrecordedDefaultTest.restoredCopyWritesTheChangedDefault` and `importedCopyWritesTheChangedDefault`. They show only the copy |
-| An `xml` column's literal default has a declaration, and its table is copied. | [`tables10-5`](bugs/recorded-inet-default-lacked-its-netmask.md) | `ChangedDefaultTest.recordedXmlDefaultKeepsItsDeclaration` |
-| A row is written whose `xml[]` has a declaration. | [`tools10-3`](bugs/flush-changed-an-xml-value.md) | `OrdinaryTypesTest.updateOfAnotherColumnKeepsTheDeclarationsInAnXmlArray` |
-| An expression replaces a MongoDB `long` past 32 bits with a result that fits 32 bits. | [Types of results](bugs/result-of-large-longs-became-an-int.md) | `MongoAttachmentTest.largeLongThatAnExpressionMakesSmallStaysALong` |
-| A cluster before version 7, or its copy, has a user's type that is no enum. | [Earlier attachments](bugs/earlier-attachment-compared-a-range-as-text.md) | `TextHeldEqualityTest.copiedRangeOfAnEarlierAttachmentIsNotComparedAsText` |
-| A column's name is reused after its rename has left the catalog, or preceded version 7 in an import's source, and so is an id. | [`tools9-1`](bugs/reused-name-matched-an-imported-outcome.md) | `UncomparableResendTest.nameThatIsReusedAfterItsRenameHasLeftTheCatalogIsAConflict` |
-| An index has a type without a sort key after a lookup's `key`. | [`transfer6-18`](bugs/lookup-ordered-a-later-array-as-text.md) | `IndexSortTypeTest.lookupOrdersALaterJsonbByItsValue` |
 
 ## Other issues
 
@@ -48,6 +33,8 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | Thousands of index lookups a second run on a hundred shards. | [Indexes](indexes.md#the-fan-out) | None: the simulator does not model CPU time, and on real processes the result depends on the machine |
 | Images of drained nodes pass the metadata version, and reach a current node that they know. | [`repairs10-4`](bugs/images-with-a-higher-version-stopped-the-current-nodes.md) | `LostMemberTest.imagesThatKnowOneCurrentNodeDoNotStopIt` |
 | A node that only old images have added runs beside the current disks. | [A false stop](bugs/node-added-by-images-stops-the-current-disks.md) | `LostMemberTest.nodeThatTheImagesHaveAddedDoesNotStopTheCurrentDisks` |
+| MongoDB returns to a state from before an attachment, a foreign write, a detachment or a split, or a former primary whose timeline the role cannot read starts again. | [Timelines](bugs/former-primary-without-wal-functions-was-used.md), [`transfer6-12`](bugs/state-before-an-attachment-stopped-every-collection.md) | `DeferredWritesTest.stateFromBeforeAnAttachmentStopsNoOtherCollection`, `ListedStandbyTest.formerPrimaryIsRefusedWithoutAReadableTimeline`. None for the other states, where the stop is the safe result |
+| MongoDB returns to a state from before a creation that stayed pending while MongoDB was reachable. | [`clients10-5`](bugs/pending-creation-prevented-a-replay.md) | `DeferredWritesTest.creationThatStaysPendingPreventsNoReplay` |
 | All nodes restart under load, or nodes are short of CPU, while thousands of callers retry. | Entries 5, 17, 22 | None: the simulator does not model CPU time, and on real processes the result depends on the machine. `OverloadGoodputTest` models slow participants, and passes |
 | A cluster of many machines is overloaded or grown near its capacity, or loses a coordinator or a disk on slow machines. | Entries 16, 21, 25, 26 | None: it was seen only on many machines near their capacity |
 | A site or a coordinator node fails under a high load. | [Failover](failover.md#where-the-time-went-in-050), [three sites](three-sites.md) | None: the delay is the JIT compilers' CPU time at 40,000 transactions a second or more |

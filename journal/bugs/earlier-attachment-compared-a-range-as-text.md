@@ -12,4 +12,6 @@ The remainder of [equal values that differed as text](equal-values-differed-as-t
 
 **Cost.** Comparisons of such a column are INVALID from about a second after the finalization, and a unique index on it aborts new entries, as for a new attachment.
 
-**Limit.** The copy of such a column from an earlier backup or export has no PostgreSQL to ask.
+**Copies.** The copy of such a column from an earlier backup or export has no PostgreSQL to ask. It now refuses an operand, or a value of a unique index, that has the form of a range, unless it has labels (`TextHeldEqualityTest.copiedRangeOfAnEarlierAttachmentIsNotComparedAsText`).
+
+**Impossible.** An enum with the label `1.0` and an extension's number type of the same name give the same backup. `1` differs from that value in the first, and equals it in the second. Refusing both would stop every comparison of an enum in those copies.

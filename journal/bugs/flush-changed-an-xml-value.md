@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Open.** The cast of an `xml[]` prints its elements through that output function, so a flush drops their declarations. A fix needs another text for such arrays, which would change what reads return. `OrdinaryTypesTest.updateOfAnotherColumnKeepsTheDeclarationsInAnXmlArray` is expected to fail.
+**An `xml[]`** lost its declarations too, since its cast prints the elements through that output function. It is now read through `text[]`. An existing index holds the former text, so an indexed column is read as before until the finalization has rebuilt that index.
+Tests: `OrdinaryTypesTest.updateOfAnotherColumnKeepsTheDeclarationsInAnXmlArray`, `writtenXmlArrayKeepsItsDeclarations` and `IndexSortTypeTest.finalizationOrdersALaterJsonbByItsValue`.

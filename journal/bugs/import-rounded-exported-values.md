@@ -14,6 +14,10 @@
 
 **Tests.** `ImportRoundingTest`, `OtherValueTest`.
 
-**Cost.** Such an import needs a wider column. The row shard's check needs cluster version 7. A `jsonb` still drops a repeated member of a `json`, whose type the command names.
+**Cost.** Such an import needs a wider column. The row shard's check needs cluster version 7.
 
-**Open** (`tools10-4`, found by a tester of the fix). The check misses a loss if Twofold cannot parse the exported text as the target's type: a `timetz` for a `time`, a range, an array of a domain, an extension's type, or `10:00:00.60`. The row shard does not know the source's type, and so cannot tell that from another spelling. `ImportRoundingTest.offsetThatTheTypeWouldDropStopsTheImport` is expected to fail.
+**The remainder** (`tools10-4`). The row shard missed a loss if Twofold could not parse the exported text as the target's type, as a `timetz` for a `time`: it does not know the source's type.
+The command does. If the types differ, `ExactInputs` admits a value only if the shard's comparison can parse it, or the target's input function is known to lose nothing. A `json` with a repeated member does not go into a `jsonb`.
+The name of a user's type does not tell its precision, so there the shard rejects any change of the text. Tests: `valueThatAnotherTypeWouldTruncateIsRefusedBeforeTheImportBegins` and `narrowerDomainWithTheSourcesNameStopsTheImport`.
+
+**Its cost.** Some harmless conversions are refused too, such as an unprinted spelling of a `tsrange` in a `text`. The error names the import of the single file, which converts as `COPY` does.

@@ -1,6 +1,6 @@
 # A lookup ordered a later array or range as text
 
-The remainder of [`transfer6-18`](lookup-ordered-a-later-number-as-text.md), which a tester of transfers found. **Partly open.**
+The remainder of [`transfer6-18`](lookup-ordered-a-later-number-as-text.md), which a tester of transfers found.
 
 **Symptom.** With an index of `owner` and an `int[]`, the lookup of one owner listed `{10}` before `{9}`.
 
@@ -16,12 +16,12 @@ An order has at most twice its text's bytes and 100 more, so 16 columns still fi
 
 **Cost.** The finalization and an import's publication rebuild these indexes too. An entry has up to three times its former size.
 
-**Left.** `IndexSortTypeTest.lookupOrdersALaterJsonbByItsValue` is expected to fail. None of these was built:
+**The remaining types.** Refusing all of their lookups would have stopped the programs that ignore the order, so the common ones got a sort key in cluster version 8. Refusing only new indexes would have left the existing ones wrong.
 
-| Type | Why it has no sort key |
+| Type | Result |
 |---|---|
-| `jsonb`, `citext` | PostgreSQL compares their strings by the database's collation, and no `COLLATE` clause applies to a `jsonb`. A shard encodes entries without the server, also in a restored copy, so it cannot have that order. An order of Twofold's own, with strings by code point, is possible. |
-| An array of `inet`, `cidr` or floats | An order of a fixed width takes 130 bytes for `::` and at least 8 for `1`. An array that 0.6.0 indexed would exceed the 5 KiB of an entry, and lose its row. It needs an order of variable width. |
-| An array of `interval` or `char(n)` | Equal values need one text in the entry, which must not be longer than any of their spellings. |
-| A range in a restored or imported table that is not written as PostgreSQL prints it | No server parses it, so `(1,5)` is ordered by those bounds and not as `[2,5)`. |
-| A range or another type of the user's, and an array of a domain | The catalog has only its name. |
+| `jsonb`, `citext`; arrays of those, of floats and of `interval` | A sort key, with strings by code point. Numbers are encoded by exponent and digits, so `1e300` stays short. The entry omits the text, so that equal values tie. |
+| Arrays of `inet` or `char(n)`, `timetz`, `tsvector`, a type of the user's, an enum without recorded labels | A lookup whose key precedes the column is INVALID. A null in `from` asks for the order of the text. |
+| A range or array in a restored or imported table that is not written as PostgreSQL prints it | Its write aborts if an index would hold it, and it blocks the build of such an index, which names the row. Entries that 0.7.0 wrote stay until their rows are rewritten. |
+
+Tests: `ContainerSortKeyTest`, `IndexSortTypeTest.finalizationOrdersALaterJsonbByItsValue`, `lookupIsRefusedIfNoSortKeyOrdersALaterColumn` and `TextHeldEqualityTest.indexOfACopyRefusesARangeThatItWouldMisorder`.

@@ -12,4 +12,4 @@
 
 **Tests.** `AttachedImportTest.nullMarkLeavesATextHeldColumnToItsTrigger` and `CsvNullMarkTest`.
 
-**Open.** A literal that the catalog lacks counts as computed, so the mark becomes that default. That is one of over 1,024 bytes, or one that the catalog had no room for. `UnrecordedDefaultTest.nullMarkIsNotALongLiteralDefault` is expected to fail.
+**The remainder.** A literal of over 1,024 bytes, or one that the catalog had no room for, counted as computed, so the mark became that default. From cluster version 8 on, `SqlTraits.changedDefault` records that such a literal exists (`UnrecordedDefaultTest.nullMarkIsNotALongLiteralDefault`).

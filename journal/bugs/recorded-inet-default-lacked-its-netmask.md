@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Open.** A literal default of an `xml` column is recorded as printed too, so a copy's default lacks its XML declaration. That was seen once, and no fix was tried. `ChangedDefaultTest.recordedXmlDefaultKeepsItsDeclaration` is expected to fail.
+**An `xml` default** lacked its declaration likewise. Casting the expression to text did not help, since `pg_get_expr` already prints it without. `XmlDefaults` reads the bytes of the stored constant. A default of an `xml[]` that may have lost something is not recorded, so its copy has none, which the command says (`ChangedDefaultTest.recordedXmlDefaultKeepsItsDeclaration`).

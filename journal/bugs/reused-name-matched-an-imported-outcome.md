@@ -15,7 +15,7 @@ No catalog has the renames from before cluster version 7, but only an outcome of
 
 **Cost.** A true resend with such a name gets ID_CONFLICT with the `outcome`. Within one cluster so does any resend for that table from before the reuse. So does a resend from before the finalization once its table, column or index was dropped and created again, as in 0.6.0: `UncomparableResendTest.requestFromBeforeTheFinalizationIsADuplicateAfterItsTableWasRecreated` is expected to fail.
 
-**Open.** Two cases remain, since a rename leaves no other trace in a catalog.
+**The last two cases.** A rename leaves no other trace in a catalog.
 
-- The rename has left the catalog, after 256 further drops and renames or 1 MiB of them. Refusing every reused name from then on would give ID_CONFLICT to each true resend after a table was created again. `UncomparableResendTest.nameThatIsReusedAfterItsRenameHasLeftTheCatalogIsAConflict` is expected to fail.
-- The source renamed the column before version 7, and the importing cluster reuses its last name, as in 0.6.0. Refusing that would fail the true resends of any earlier export whose table was dropped and imported again.
+- It had left the catalog, after 256 further drops and renames or 1 MiB of them. An evicted history with a rename now leaves one definition with masked names, for as long as its table has any other. Each reuse of a name of that table is then ambiguous, and other tables lose nothing. It needs no new format. Tests: `UncomparableResendTest.nameThatIsReusedAfterItsRenameHasLeftTheCatalogIsAConflict` and `FormerDefinitionsTest`.
+- The source renamed the column before version 7, and the importing cluster reused its last name. For an outcome with only the weak hash, every column now counts as renamed. So a true resend from such an export gets ID_CONFLICT with its `outcome` once its table was dropped and created again, as within one cluster. Test: `ImportedOutcomeTest.nameThatTheSourceRenamedBeforeItsFinalizationAndThisClusterReusedIsAConflict`.

@@ -1,6 +1,7 @@
 package io.twofold.api;
 
 import io.twofold.api.v1.Proto;
+import io.twofold.api.wire.ValueWire;
 import io.twofold.model.AttachmentPlan;
 import io.twofold.model.SqlTraits;
 import java.util.List;
@@ -42,7 +43,11 @@ public final class AttachmentProtos {
   }
 
   static Proto.SqlTraits toProto(SqlTraits traits) {
-    return Proto.SqlTraits.newBuilder()
+    Proto.SqlTraits.Builder proto = Proto.SqlTraits.newBuilder();
+    if (traits.changedDefault() != null) {
+      proto.setChangedDefault(ValueWire.toProto(traits.changedDefault()));
+    }
+    return proto
         .setType(traits.type())
         .setMaxBytes(traits.maxBytes())
         .setChecked(traits.isChecked())
@@ -63,6 +68,7 @@ public final class AttachmentProtos {
         proto.getGenerated(),
         proto.getUpdateTrigger(),
         proto.getComparedType(),
-        proto.getLabelsList());
+        proto.getLabelsList(),
+        proto.hasChangedDefault() ? ValueWire.fromProto(proto.getChangedDefault()) : null);
   }
 }

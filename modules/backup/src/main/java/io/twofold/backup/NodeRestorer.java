@@ -7,12 +7,14 @@ import io.twofold.document.store.BackupDocument;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.model.Catalog;
+import io.twofold.model.Column;
 import io.twofold.model.ExpiryChanges;
 import io.twofold.model.IndexSortTypes;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.model.SqlTraits;
+import io.twofold.model.TableSchema;
 import io.twofold.replication.ReplicaSeed;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.rowstore.format.TableLayout;
@@ -111,11 +113,23 @@ public final class NodeRestorer {
 
   private void restoreRows() throws IOException {
     TableLayouts layouts = new TableLayouts();
+    List<String> paddedNames =
+        manifest.catalog().tables().values().stream()
+            .map(Catalog.Table::schema)
+            .filter(schema -> schema.columns().stream().anyMatch(Column::hasReplacedDefault))
+            .map(TableSchema::name)
+            .toList();
     backup.readEntries(
         Role.ROW,
         entry -> {
           TableLayout layout = requireNonNull(layouts.findLayout(manifest.catalog(), entry.key()));
-          put(layout.locateKey(entry.key(), shardMap), entry.key(), entry.value());
+          // A row that precedes a column has its former default, which the copy's catalog lacks.
+          put(
+              layout.locateKey(entry.key(), shardMap),
+              entry.key(),
+              paddedNames.contains(layout.getName())
+                  ? layout.addMissingColumns(entry.value())
+                  : entry.value());
         });
   }
 

@@ -360,7 +360,7 @@ class AttachedImportTest {
   }
 
   @Test
-  void changedDefaultIsNamedAndIsNoValueForTheNullMark() throws IOException, SQLException {
+  void changedDefaultIsKeptAndIsNoValueForTheNullMark() throws IOException, SQLException {
     attachTable(
         "CREATE TABLE t (id int8 PRIMARY KEY, total int8 NOT NULL DEFAULT 1, time timestamptz(0))");
     attachTable("ALTER TABLE t ALTER total SET DEFAULT 2");
@@ -377,7 +377,7 @@ class AttachedImportTest {
         .contains("formerly 1");
     assertThat(
             TraitOmissions.listOmissions(cluster.getService().getCatalog().join(), Catalog.EMPTY))
-        .anyMatch(line -> line.matches(".*column total: .*the former default again"))
+        .noneMatch(line -> line.contains("column total"))
         .anyMatch(line -> line.matches(".*column time: .*rounding of its fractional seconds"));
   }
 

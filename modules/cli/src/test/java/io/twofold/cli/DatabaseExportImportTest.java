@@ -5,7 +5,6 @@ import static io.twofold.client.Operations.getDocument;
 import static io.twofold.client.Operations.scanRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
@@ -38,8 +37,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Imports the unedited files that PostgreSQL 15's COPY and mongoexport 100.13 wrote. */
 @Timeout(120)
@@ -195,7 +192,8 @@ class DatabaseExportImportTest {
             Column.of("country", ColumnType.STRING).withNullable());
     cluster.client.createTable(new TableSchema(name, List.of("code"), List.of(), columns));
 
-    runImport("--table", writeLines("a.csv", lines), "--null=NA").assertSuccess();
+    runImport("--table", writeLines("a.csv", lines), "--null=NA", "--empty-rows=skip")
+        .assertSuccess();
 
     assertThat(scanTable()).hasSize(1);
   }
@@ -210,7 +208,11 @@ class DatabaseExportImportTest {
     // The first row exceeds the parser's buffer. An imported empty row would repeat the key "".
     String lines = "code,country/FR,\"%s\"/,/\"\",\"\"/,/".formatted("\uD83D\uDE00/".repeat(5_000));
 
-    runImport("--table", writeLines("a.csv", lines.replace("/", lineEnd)), "--null=NA")
+    runImport(
+            "--table",
+            writeLines("a.csv", lines.replace("/", lineEnd)),
+            "--null=NA",
+            "--empty-rows=skip")
         .assertSuccess();
 
     assertThat(scanTable())
@@ -242,34 +244,28 @@ class DatabaseExportImportTest {
     assertThat(scanTable()).isEmpty();
   }
 
-  @Test
-  void rowThatCopyWritesForEmptyStringsIsCountedAsSkipped() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"code/FR//", "code,country/FR,France/,"})
+  void rowThatCopyWritesForEmptyStringsIsRefusedUnlessItIsKept(String lines) throws IOException {
     name += "_countries";
     List<Column> columns =
-        List.of(Column.of("code", ColumnType.STRING), Column.of("country", ColumnType.STRING));
+        List.of(
+            Column.of("code", ColumnType.STRING),
+            Column.of("country", ColumnType.STRING).withNullable());
     cluster.client.createTable(new TableSchema(name, List.of("code"), List.of(), columns));
+    Path file = writeLines("a.csv", lines);
 
-    String output =
-        runImport("--table", writeLines("a.csv", "code,country/FR,France/,//"), "--null=NA")
-            .assertSuccess();
+    runImport("--table", file, "--null=NA").assertFailure("line 3", "--empty-rows keep");
+    assertThat(scanTable()).isEmpty();
 
-    assertThat(output).containsPattern("imported\\W+1").containsPattern("skipped\\W+1");
+    runImport("--table", file, "--null=NA", "--empty-rows=keep").assertSuccess();
+    assertThat(scanTable()).hasSize(2);
   }
 
   /** {@code COPY (FORMAT csv, NULL 'NA')} writes the empty string without quotes. */
   @Test
   void emptyStringOfCopyIsKeptBesideANullMark() throws IOException {
     assertThat(importEmptyCurrencyBesideANullMark()).isEqualTo(Value.of(""));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "operator10-4: beside a mark, COPY writes the empty string as an empty field",
-      withExceptions = MultipleFailuresError.class)
-  void emptyFieldBesideANullMarkIsTheDefaultOfAString() throws IOException {
-    Value currency = importEmptyCurrencyBesideANullMark();
-
-    assertAll(() -> assertThat(currency).isEqualTo(Value.of("EUR")));
   }
 
   private Value importEmptyCurrencyBesideANullMark() throws IOException {

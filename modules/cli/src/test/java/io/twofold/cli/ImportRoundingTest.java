@@ -1,7 +1,6 @@
 package io.twofold.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.databases.PostgresServer;
 import io.twofold.model.Operation;
@@ -24,8 +23,6 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Imports an export into a column whose PostgreSQL type differs from the source's. */
 @Timeout(120)
@@ -83,6 +80,9 @@ class ImportRoundingTest {
           """
           numeric | numeric(24,2)  | 1.5         | 1.50
           text    | int4range      | [1,5]       | [1,6)
+          int[]   | int8[]         | {1,2}       | {1,2}
+          json    | jsonb          | {"a":1}     | {"a": 1}
+          time    | timetz         | 10:00:00    | 10:00:00+00
           text    | xml            | <?xml version="1.0"?><a/> | <?xml version="1.0"?><a/>
           """)
   void otherSpellingOfAValueIsImported(
@@ -96,17 +96,41 @@ class ImportRoundingTest {
     assertThat(readValue()).isEqualTo(Value.of(expectedText));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          timetz      | time        | 10:00:00+05
+          text        | time(0)     | 10:00:00.60
+          timestamp[] | date[]      | {"2027-01-01 10:00:00"}
+          tsrange     | daterange   | ["2027-01-01 10:00:00",)
+          tstzrange   | tsrange     | ["2027-01-01 10:00:00+00",)
+          int8[]      | float8[]    | {9007199254740993}
+          json        | jsonb       | {"a": 1, "a": 2}
+          """)
+  void valueThatAnotherTypeWouldTruncateIsRefusedBeforeTheImportBegins(
+      String sourceType, String targetType, String text) throws IOException, SQLException {
+    Path export = exportValue(sourceType, text);
+    attachTable(targetType, "");
+
+    ImportFixtures.runImport(cluster, export).assertFailure("line 1", "column amount", "round");
+
+    cluster.commit("put-" + directory.getFileName(), createPut());
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "tools10-4: the target's type cannot parse the exported text to compare it",
-      withExceptions = MultipleFailuresError.class)
-  void offsetThatTheTypeWouldDropStopsTheImport() throws IOException, SQLException {
-    Path export = exportValue("timetz", "10:00:00+05");
-    attachTable("time", "");
+  void narrowerDomainWithTheSourcesNameStopsTheImport() throws IOException, SQLException {
+    runSql("CREATE DOMAIN price AS numeric(8,4)");
+    Path export = exportValue("price[]", "{1.2345}");
+    runSql("DROP DOMAIN price; CREATE DOMAIN price AS numeric(8,2)");
+    attachTable("price[]", "");
 
-    CommandRun run = ImportFixtures.runImport(cluster, export);
+    ImportFixtures.runImport(cluster, export).assertFailure("line 1", "column amount would round");
+  }
 
-    assertAll(() -> run.assertFailure("column amount would round"));
+  private static Operation createPut() {
+    return new Operation.RowPut("t", ImportFixtures.KEY, Map.of());
   }
 
   @Test

@@ -212,6 +212,29 @@ class ImportedOutcomeTest {
     }
   }
 
+  @Test
+  void nameThatTheSourceRenamedBeforeItsFinalizationAndThisClusterReusedIsAConflict()
+      throws IOException {
+    Path copy = directory.resolve("source");
+    Directories.copyRecursively(Path.of("src/test/fixtures/0.6.0/cluster"), copy);
+    Path changedExport;
+    try (EmbeddedCluster source =
+        new EmbeddedCluster(copy.resolve(LocalCluster.CONFIG_FILE_NAME), false)) {
+      createTable(source, "renamed", "other");
+      source.commit("put", new Operation.RowPut("renamed", KEY, Map.of("other", Value.of(5))));
+      changeSchema(source, new SchemaChange.RenameColumn("renamed", "other", "amount"));
+      changedExport = exportCluster(source, directory);
+    }
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("target"))) {
+      runImport(cluster, changedExport).assertSuccess();
+      changeSchema(cluster, new SchemaChange.DropTable("renamed"));
+      createTable(cluster, "renamed", "amount");
+
+      assertThat(cluster.submit("put", createPut("renamed")).join().status())
+          .isEqualTo(Status.ID_CONFLICT);
+    }
+  }
+
   /** Returns the status of a put of a new column {@code amount}, under the id of another put. */
   private Status resendAfterRenames(boolean isRenamedTwice) throws IOException {
     Path changedExport;

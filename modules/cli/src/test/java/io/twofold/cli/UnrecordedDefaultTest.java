@@ -3,11 +3,13 @@ package io.twofold.cli;
 import static io.twofold.cli.ImportFixtures.KEY;
 import static io.twofold.cli.ImportFixtures.runImport;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.databases.PostgresServer;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.Value;
 import java.io.IOException;
 import java.net.URI;
@@ -23,13 +25,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
-/** Constant defaults that PostgreSQL has and the catalog lacks. */
+/** Constant defaults of PostgreSQL that are not those of the table's schema. */
 @Timeout(120)
 @EnabledIf("io.twofold.databases.PostgresServer#isInstalled")
 class UnrecordedDefaultTest {
+  private static final Map<String, Value> EARLIER_KEY = Map.of("id", Value.of(-1));
+
   @TempDir static Path sharedDirectory;
   private static PostgresServer server;
   private static EmbeddedCluster cluster;
@@ -41,8 +43,19 @@ class UnrecordedDefaultTest {
   static void exportChangedDefault() throws IOException, SQLException {
     server = PostgresServer.start(sharedDirectory.resolve("server"));
     cluster = PostgresCommandsTest.startEmbeddedCluster(server, sharedDirectory);
-    attachTable("t", "CREATE TABLE t (id int8 PRIMARY KEY, total int8 NOT NULL DEFAULT 1)");
-    attachTable("t", "ALTER TABLE t ALTER total SET DEFAULT 2");
+    attachTable(
+        "t",
+        "CREATE TABLE t (id int8 PRIMARY KEY, total int8 NOT NULL DEFAULT 1, note text DEFAULT 'old')");
+    cluster.commit("insert-earlier", new Operation.RowInsert("t", EARLIER_KEY, Map.of()));
+    cluster
+        .getService()
+        .changeSchema(
+            new SchemaChange.AddColumn(
+                "t", Column.of("added", ColumnType.INT64).withDefault(Value.of(3))))
+        .join();
+    attachTable(
+        "t",
+        "ALTER TABLE t ALTER total SET DEFAULT 2, ALTER note DROP DEFAULT, ALTER added SET DEFAULT 4");
     export = ImportFixtures.exportCluster(cluster, sharedDirectory);
   }
 
@@ -53,9 +66,6 @@ class UnrecordedDefaultTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "clients10-3: the catalog of the backup has only the former default",
-      withExceptions = MultipleFailuresError.class)
   void restoredCopyWritesTheChangedDefault() throws IOException {
     try (EmbeddedCluster copy =
         ImportFixtures.restoreCluster(export.resolveSibling("backup"), directory)) {
@@ -64,9 +74,6 @@ class UnrecordedDefaultTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "clients10-3: the schema of the export has only the former default",
-      withExceptions = MultipleFailuresError.class)
   void importedCopyWritesTheChangedDefault() throws IOException {
     try (EmbeddedCluster copy = ImportFixtures.startCluster(directory)) {
       runImport(copy, export).assertSuccess();
@@ -76,9 +83,6 @@ class UnrecordedDefaultTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "stores10-5: a literal default of over 1,024 bytes counts as computed",
-      withExceptions = MultipleFailuresError.class)
   void nullMarkIsNotALongLiteralDefault() throws IOException, SQLException {
     attachTable(
         "notes",
@@ -88,14 +92,20 @@ class UnrecordedDefaultTest {
 
     CommandRun run = runImport(cluster, "--table", "notes", "--null=NULL", file);
 
-    assertAll(() -> run.assertFailure("line 2", "column body cannot be null"));
+    run.assertFailure("line 2", "column body cannot be null");
   }
 
   private static void assertChangedDefault(EmbeddedCluster copy) {
     copy.commit("insert-default", new Operation.RowInsert("t", KEY, Map.of()));
     Result row = copy.commit(null, new Operation.RowGet("t", KEY, false)).results().getFirst();
 
-    assertAll(() -> assertThat(((Result.Row) row).columns()).containsEntry("total", Value.of(2)));
+    assertThat(((Result.Row) row).columns())
+        .containsEntry("total", Value.of(2))
+        .containsEntry("note", Value.NULL)
+        .containsEntry("added", Value.of(4));
+    Result earlierRow =
+        copy.commit(null, new Operation.RowGet("t", EARLIER_KEY, false)).results().getFirst();
+    assertThat(((Result.Row) earlierRow).columns()).containsEntry("added", Value.of(3));
   }
 
   private static void attachTable(String name, String sql) throws SQLException {

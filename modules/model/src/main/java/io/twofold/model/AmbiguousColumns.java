@@ -20,9 +20,15 @@ public final class AmbiguousColumns {
    *
    * @param definition {@code source} or one of its former definitions
    * @param source one of the imported catalogs of {@code importing}
+   * @param mayLackRenames whether the outcome precedes cluster version 7, which began to record
+   *     them
    */
   public static Catalog maskNames(
-      Catalog definition, Catalog source, Catalog importing, Collection<StoreName> stores) {
+      Catalog definition,
+      Catalog source,
+      Catalog importing,
+      Collection<StoreName> stores,
+      boolean mayLackRenames) {
     List<Catalog> laterCatalogs = new ArrayList<>(List.of(importing));
     List<Catalog> imported = importing.importedCatalogs();
     laterCatalogs.addAll(imported.subList(0, imported.indexOf(source)));
@@ -36,7 +42,8 @@ public final class AmbiguousColumns {
           laterCatalogs.stream().map(later -> new ColumnNameHistory(later, store.name())).toList();
       Catalog.Table table = definition.getTable(store.name());
       for (Map.Entry<String, ColumnId> column : ColumnNameHistory.mapColumnIds(table).entrySet()) {
-        if (isAmbiguous(column.getKey(), column.getValue(), sourceHistory, laterHistories)) {
+        if (isAmbiguous(
+            column.getKey(), column.getValue(), sourceHistory, laterHistories, mayLackRenames)) {
           table = ColumnChanges.maskColumnName(table, column.getKey());
           maskedTables.put(store.name(), table);
         }
@@ -56,8 +63,9 @@ public final class AmbiguousColumns {
       String name,
       ColumnId column,
       ColumnNameHistory source,
-      List<ColumnNameHistory> laterHistories) {
-    boolean isRenamed = source.hasSeveralNames(column);
+      List<ColumnNameHistory> laterHistories,
+      boolean mayLackRenames) {
+    boolean isRenamed = mayLackRenames || source.hasSeveralNames(column);
     boolean isReleased = !source.isCurrentName(name, column);
     boolean isReused = false;
     for (int index = laterHistories.size() - 1; index >= 0; index--) {

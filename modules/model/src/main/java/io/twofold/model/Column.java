@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -320,6 +321,37 @@ public record Column(
    */
   public boolean hasOutdatedDefault() {
     return defaultValue != null && traits.hasComputedDefault() && !traits.isOpaque();
+  }
+
+  /**
+   * Returns whether writes take a default that {@code stored}, its definition in PostgreSQL, lacks.
+   */
+  public boolean hasOtherDefault(Column stored) {
+    return !traits.isComputed()
+        && stored.name.equals(name)
+        && (stored.traits.hasComputedDefault()
+            || !Objects.equals(stored.defaultValue, defaultValue));
+  }
+
+  /** Returns whether {@link #toCopy} has another default. */
+  public boolean hasReplacedDefault() {
+    return hasOutdatedDefault() || (traits.changedDefault() != null && !traits.isOpaque());
+  }
+
+  /**
+   * Returns the column of a restored or imported table. It has PostgreSQL's present constant as its
+   * default, or none if that is unknown or outside the column's bounds.
+   */
+  public Column toCopy() {
+    Column copy = withTraits(traits.toCopy());
+    if (!hasReplacedDefault()) {
+      return copy;
+    }
+    Value changed = traits.changedDefault();
+    return copy.withDefault(
+        changed != null && isWithinBounds(changed) && findLengthError(changed) == null
+            ? changed
+            : Value.NULL);
   }
 
   /** Returns the length of a string or bytes default, and 0 for any other. */

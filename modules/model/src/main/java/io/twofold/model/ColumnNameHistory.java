@@ -46,6 +46,11 @@ final class ColumnNameHistory {
     return namesByColumn.getOrDefault(column, Set.of()).size() > 1;
   }
 
+  boolean hasRenamedColumn(int tableId) {
+    return namesByColumn.keySet().stream()
+        .anyMatch(column -> column.tableId() == tableId && hasSeveralNames(column));
+  }
+
   boolean isCurrentName(String name, ColumnId column) {
     return Objects.equals(currentColumns.get(name), column);
   }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /**
  * The definitions under which names meant something else than now. A fingerprint holds ids in place
@@ -22,6 +23,9 @@ import java.util.function.ToIntFunction;
 public final class FormerDefinitions {
   private static final int MAX_CHANGE_COUNT = 256;
   private static final int MAX_BYTES = 1 << 20;
+
+  /** The version of the last element, if {@link #createRenameMarkers} has returned its tables. */
+  private static final long MARKER_VERSION = 0;
 
   /** What the definitions under one table name, from the latest back, have called their columns. */
   private static final class LaterNames {
@@ -77,7 +81,7 @@ public final class FormerDefinitions {
     // A store's definitions must have no gap, which could hide a reused name.
     Set<StoreName> truncatedStores = new HashSet<>();
     for (Catalog definition : definitions) {
-      if (kept.size() == MAX_CHANGE_COUNT) {
+      if (kept.size() == MAX_CHANGE_COUNT || definition.version() == MARKER_VERSION) {
         break;
       }
       int byteCount = sizeMeasurer.applyAsInt(definition);
@@ -89,7 +93,47 @@ public final class FormerDefinitions {
         keptBytes += byteCount;
       }
     }
+    Catalog complete = after.withFormerDefinitions(definitions);
+    Map<String, Catalog.Table> markers = createRenameMarkers(complete, kept);
+    if (!markers.isEmpty()) {
+      kept.add(new Catalog(MARKER_VERSION, after.nextId(), markers, Map.of()));
+    }
     return after.withFormerDefinitions(kept);
+  }
+
+  /**
+   * Returns a table with only masked names in place of each evicted history that had a rename, as
+   * long as a definition with its id remains. No request binds under it, and it gives each column a
+   * second name, so that the reuse of any of them is ambiguous.
+   */
+  private static Map<String, Catalog.Table> createRenameMarkers(
+      Catalog complete, List<Catalog> kept) {
+    Set<Integer> remainingIds = new HashSet<>();
+    Stream.concat(Stream.of(complete), kept.stream())
+        .flatMap(definition -> definition.tables().values().stream())
+        .forEach(table -> remainingIds.add(table.id()));
+    Set<Long> keptVersions = new HashSet<>(kept.stream().map(Catalog::version).toList());
+    Map<String, Catalog.Table> markers = new LinkedHashMap<>();
+    for (Catalog definition : complete.formerDefinitions()) {
+      for (Catalog.Table table : definition.tables().values()) {
+        String name = table.schema().name();
+        // Removing the id leaves only the latest evicted definition, which has the most columns.
+        if (!keptVersions.contains(definition.version())
+            && remainingIds.remove(table.id())
+            && new ColumnNameHistory(complete, name).hasRenamedColumn(table.id())) {
+          markers.put(name, definition.version() == MARKER_VERSION ? table : maskNames(table));
+        }
+      }
+    }
+    return markers;
+  }
+
+  private static Catalog.Table maskNames(Catalog.Table table) {
+    Catalog.Table masked = table.withIndexes(TableIndexes.NONE);
+    for (Column column : table.schema().columns()) {
+      masked = ColumnChanges.maskColumnName(masked, column.name());
+    }
+    return masked;
   }
 
   /** Returns {@code catalog} without former definitions, also in its imported catalogs. */

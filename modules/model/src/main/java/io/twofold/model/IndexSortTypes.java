@@ -19,6 +19,8 @@ public final class IndexSortTypes {
   public static final String NUMERIC = "numeric";
   public static final String INTERVAL = "interval";
   public static final String INET = "inet";
+  public static final String JSONB = "jsonb";
+  public static final String CITEXT = "citext";
 
   /** The sort type of a container is one of these, and that of its elements. */
   public static final String ARRAY_OF = "array of ";
@@ -31,6 +33,18 @@ public final class IndexSortTypes {
 
   public static final String TIMESTAMP = "timestamp";
   public static final String TEXT = "text";
+  public static final String FLOAT = "float";
+  public static final String XML = "xml";
+
+  /** The sort types that need cluster version 8. */
+  private static final Pattern FURTHER_SORT_TYPE =
+      Pattern.compile("jsonb|citext|array of (?:jsonb|citext|float|interval|xml)");
+
+  /** The types whose text has the order of their values, or that have no order in PostgreSQL. */
+  private static final Pattern TYPE_WITHOUT_SORT_KEY =
+      Pattern.compile(
+          "time without time zone|macaddr8?|\"bit\"|bit varying|name"
+              + "|(?:json|jsonpath|xml|point|line|lseg|box|path|polygon|circle)(?:\\[])?");
 
   private static final String ARRAY_SUFFIX = "[]";
   private static final Pattern RANGE_TYPE =
@@ -61,24 +75,56 @@ public final class IndexSortTypes {
         && sortType.endsWith(NUMERIC);
   }
 
+  /** Returns whether {@code sortType} needs cluster version 8. */
+  public static boolean isFurther(String sortType) {
+    return FURTHER_SORT_TYPE.matcher(sortType).matches();
+  }
+
+  /** Returns whether a finalized cluster cannot order the values of a later column of an index. */
+  public static boolean isUnordered(TableSchema schema, Index index, int position) {
+    String type = schema.getColumn(index.columns().get(position)).traits().getComparedType();
+    return !type.isEmpty()
+        && !TYPE_WITHOUT_SORT_KEY.matcher(type).matches()
+        && index.getSortType(position).equals(NONE)
+        && index
+            .withSortTypes(listSortTypes(schema, index, true))
+            .getSortType(position)
+            .equals(NONE);
+  }
+
   /** Returns {@code catalog} if no index changes, and otherwise {@code newVersion} of it. */
   public static Catalog updateIndexes(Catalog catalog, long newVersion) {
+    return updateIndexes(catalog, newVersion, true);
+  }
+
+  /** Omits each sort type that {@link #isFurther} unless {@code usesFurtherTypes}. */
+  public static Catalog updateIndexes(Catalog catalog, long newVersion, boolean usesFurtherTypes) {
     Map<String, Catalog.Table> tables = new LinkedHashMap<>(catalog.tables());
-    tables.replaceAll((name, table) -> updateTable(table, newVersion));
+    tables.replaceAll((name, table) -> updateTable(table, newVersion, usesFurtherTypes));
     return tables.equals(catalog.tables()) ? catalog : catalog.withTables(newVersion, tables);
   }
 
   /** Returns whether any index of {@code catalog} has a sort type. */
   public static boolean isUsedIn(Catalog catalog) {
-    return catalog.tables().values().stream()
-        .flatMap(table -> table.indexes().definitions().stream())
-        .anyMatch(index -> !index.sortTypes().isEmpty());
+    return streamSortTypes(catalog).findAny().isPresent();
   }
 
-  private static Catalog.Table updateTable(Catalog.Table table, long newVersion) {
+  /** Returns whether any index of {@code catalog} has a sort type that {@link #isFurther}. */
+  public static boolean hasFurtherTypes(Catalog catalog) {
+    return streamSortTypes(catalog).anyMatch(IndexSortTypes::isFurther);
+  }
+
+  private static Stream<String> streamSortTypes(Catalog catalog) {
+    return catalog.tables().values().stream()
+        .flatMap(table -> table.indexes().definitions().stream())
+        .flatMap(index -> index.sortTypes().stream());
+  }
+
+  private static Catalog.Table updateTable(
+      Catalog.Table table, long newVersion, boolean usesFurtherTypes) {
     Catalog.Table updated = table;
     for (Index index : table.indexes().definitions()) {
-      List<String> sortTypes = listSortTypes(table.schema(), index);
+      List<String> sortTypes = listSortTypes(table.schema(), index, usesFurtherTypes);
       if (!sortTypes.equals(index.sortTypes())) {
         updated = updated.withIndexes(updated.indexes().renewId(index, sortTypes, newVersion));
         // An open transaction would list no probe for its entries under the former id.
@@ -89,7 +135,8 @@ public final class IndexSortTypes {
   }
 
   /** A foreign key needs the exact text of its values, by which it finds the parent's key. */
-  private static List<String> listSortTypes(TableSchema schema, Index index) {
+  private static List<String> listSortTypes(
+      TableSchema schema, Index index, boolean usesFurtherTypes) {
     List<String> sortTypes =
         index.columns().stream()
             .map(
@@ -98,6 +145,7 @@ public final class IndexSortTypes {
                         schema.getColumn(name).traits(), name.equals(index.columns().get(0))))
             // Only release 0.6.0 added such an index, and its check compares the text.
             .map(type -> index.isUnique() && hasNumericElements(type) ? NONE : type)
+            .map(type -> isFurther(type) && !usesFurtherTypes ? NONE : type)
             .toList();
     return index.parentTable() != null || sortTypes.stream().allMatch(NONE::equals)
         ? List.of()
@@ -105,17 +153,18 @@ public final class IndexSortTypes {
   }
 
   /**
-   * A first column orders no lookup by a key, so an enum or a container there causes no rebuild.
+   * A first column orders no lookup by a key, so an enum or a container there causes no rebuild. An
+   * {@code xml[]} always does, since cluster version 8 reads another text for it.
    */
   private static String getSortType(SqlTraits traits, boolean isFirstColumn) {
     String type = traits.getComparedType();
     boolean isArray = type.endsWith(ARRAY_SUFFIX);
-    if (!isFirstColumn) {
+    if (!isFirstColumn || type.equals(XML + ARRAY_SUFFIX)) {
       String element = isArray ? type.substring(0, type.length() - ARRAY_SUFFIX.length()) : type;
       String sortType =
           !traits.labels().isEmpty()
               ? ENUM + LABEL_SEPARATOR + String.join(LABEL_SEPARATOR, traits.labels())
-              : isArray ? getElementSortType(element) : getRangeSortType(type);
+              : isArray ? getElementSortType(element) : getLaterSortType(type);
       if (!sortType.equals(NONE)) {
         return isArray ? ARRAY_OF + sortType : sortType;
       }
@@ -146,8 +195,14 @@ public final class IndexSortTypes {
           "macaddr",
           "macaddr8" ->
           TEXT;
-      default -> getRangeSortType(type);
+      case "real", "double precision" -> FLOAT;
+      case INTERVAL, XML -> type;
+      default -> getLaterSortType(type);
     };
+  }
+
+  private static String getLaterSortType(String type) {
+    return type.equals(JSONB) || type.equals(CITEXT) ? type : getRangeSortType(type);
   }
 
   private static String getRangeSortType(String type) {

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a column of an attached PostgreSQL table has beyond its {@link ColumnType}. Only an
@@ -24,6 +25,8 @@ import java.util.stream.Stream;
  *     source
  * @param labels those of an enum or an array of it in their order, or empty if they are not
  *     recorded
+ * @param changedDefault the constant that has replaced the column's default in PostgreSQL, which a
+ *     copy takes, or {@link Value#NULL} for a literal that the catalog has no room for
  */
 public record SqlTraits(
     String type,
@@ -33,9 +36,10 @@ public record SqlTraits(
     boolean isGenerated,
     boolean hasUpdateTrigger,
     String comparedType,
-    List<String> labels) {
+    List<String> labels,
+    @Nullable Value changedDefault) {
   public static final SqlTraits NONE =
-      new SqlTraits("", 0, false, false, false, false, "", List.of());
+      new SqlTraits("", 0, false, false, false, false, "", List.of(), null);
 
   /** A float64 that is rounded to 32 bits. */
   public static final String REAL = "real";
@@ -71,7 +75,12 @@ public record SqlTraits(
    * an attachment recorded every such type like that.
    */
   public boolean isComparedAsEnum() {
-    return comparedType.isEmpty() && type.contains(".") && !type.startsWith("pg_catalog.");
+    return comparedType.isEmpty() && hasUserType();
+  }
+
+  /** Returns whether the column's type in PostgreSQL is the user's or an extension's. */
+  public boolean hasUserType() {
+    return type.contains(".") && !type.startsWith("pg_catalog.");
   }
 
   /** Returns the traits of the column's copy in a table that Twofold creates itself. */
@@ -93,7 +102,8 @@ public record SqlTraits(
         isGenerated,
         hasUpdateTrigger,
         comparedType,
-        labels);
+        labels,
+        changedDefault);
   }
 
   public SqlTraits withComparedType(String newType) {
@@ -105,7 +115,8 @@ public record SqlTraits(
         isGenerated,
         hasUpdateTrigger,
         newType,
-        labels);
+        labels,
+        changedDefault);
   }
 
   public SqlTraits withLabels(List<String> newLabels) {
@@ -117,7 +128,21 @@ public record SqlTraits(
         isGenerated,
         hasUpdateTrigger,
         comparedType,
-        newLabels);
+        newLabels,
+        changedDefault);
+  }
+
+  public SqlTraits withChangedDefault(@Nullable Value value) {
+    return new SqlTraits(
+        type,
+        maxBytes,
+        isChecked,
+        hasComputedDefault,
+        isGenerated,
+        hasUpdateTrigger,
+        comparedType,
+        labels,
+        value);
   }
 
   public SqlTraits withMaxBytes(int byteCount) {
@@ -129,7 +154,8 @@ public record SqlTraits(
         isGenerated,
         hasUpdateTrigger,
         comparedType,
-        labels);
+        labels,
+        changedDefault);
   }
 
   public SqlTraits withCheck() {
@@ -141,22 +167,47 @@ public record SqlTraits(
         isGenerated,
         hasUpdateTrigger,
         comparedType,
-        labels);
+        labels,
+        changedDefault);
   }
 
   public SqlTraits withComputedDefault(boolean isPresent) {
     return new SqlTraits(
-        type, maxBytes, isChecked, isPresent, isGenerated, hasUpdateTrigger, comparedType, labels);
+        type,
+        maxBytes,
+        isChecked,
+        isPresent,
+        isGenerated,
+        hasUpdateTrigger,
+        comparedType,
+        labels,
+        changedDefault);
   }
 
   public SqlTraits withGeneration() {
     return new SqlTraits(
-        type, maxBytes, true, hasComputedDefault, true, hasUpdateTrigger, comparedType, labels);
+        type,
+        maxBytes,
+        true,
+        hasComputedDefault,
+        true,
+        hasUpdateTrigger,
+        comparedType,
+        labels,
+        changedDefault);
   }
 
   public SqlTraits withUpdateTrigger() {
     return new SqlTraits(
-        type, maxBytes, true, hasComputedDefault, isGenerated, true, comparedType, labels);
+        type,
+        maxBytes,
+        true,
+        hasComputedDefault,
+        isGenerated,
+        true,
+        comparedType,
+        labels,
+        changedDefault);
   }
 
   /** Returns a list such as {@code jsonb, dry run}, which is empty for {@link #NONE}. */
@@ -250,6 +301,13 @@ public record SqlTraits(
         : column;
   }
 
+  /** Returns whether any column of {@code catalog} has a {@link #changedDefault}. */
+  public static boolean hasChangedDefaults(Catalog catalog) {
+    return catalog.tables().values().stream()
+        .flatMap(table -> table.schema().columns().stream())
+        .anyMatch(column -> column.traits().changedDefault != null);
+  }
+
   /** Returns {@code schema} as an application would define it. */
   public static TableSchema omitCopiedTypes(TableSchema schema) {
     return schema.mapColumns(
@@ -257,6 +315,6 @@ public record SqlTraits(
   }
 
   private static List<Column> removeTraits(List<Column> columns) {
-    return columns.stream().map(column -> column.withTraits(column.traits().toCopy())).toList();
+    return columns.stream().map(Column::toCopy).toList();
   }
 }

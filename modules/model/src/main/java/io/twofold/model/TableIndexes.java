@@ -93,6 +93,11 @@ public record TableIndexes(
       return new Index(newId, name, newColumns, isUnique, parentTable, phase, sortTypes);
     }
 
+    /** Returns the sort type of the column at {@code position}. */
+    public String getSortType(int position) {
+      return sortTypes.isEmpty() ? IndexSortTypes.NONE : sortTypes.get(position);
+    }
+
     public Index withSortTypes(List<String> newSortTypes) {
       return new Index(id, name, columns, isUnique, parentTable, phase, newSortTypes);
     }

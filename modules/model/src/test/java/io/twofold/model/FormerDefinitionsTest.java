@@ -20,6 +20,35 @@ class FormerDefinitionsTest {
     assertThat(listCatalogs("large")).isEmpty();
   }
 
+  @Test
+  void evictedRenameKeepsAReusedNameAmbiguousUntilItsTableIsEvictedToo() {
+    SchemaChange creation =
+        new SchemaChange.CreateTable(
+            new TableSchema(
+                "t", List.of("id"), List.of(), List.of(Column.of("id", ColumnType.INT64))));
+    applyChange(creation);
+    applyChange(new SchemaChange.RenameColumn("t", "id", "key"));
+    applyChange(new SchemaChange.RenameColumn("t", "key", "id"));
+    evictDefinitions();
+    applyChange(new SchemaChange.DropTable("t"));
+    applyChange(creation);
+
+    assertThat(FormerDefinitions.listCatalogs(catalog, List.of(StoreName.ofTable("t")))).isEmpty();
+
+    evictDefinitions();
+    assertThat(catalog.formerDefinitions()).allMatch(definition -> definition.tables().isEmpty());
+  }
+
+  private void evictDefinitions() {
+    for (int index = 0; index < 300; index++) {
+      createAndDrop("temporary", 1);
+    }
+  }
+
+  private void applyChange(SchemaChange change) {
+    catalog = FormerDefinitions.recordChange(catalog, catalog.apply(change), definition -> 1);
+  }
+
   private void createAndDrop(String name, int definitionBytes) {
     Catalog before = catalog.apply(new SchemaChange.CreateCollection(name));
     catalog =

@@ -12,7 +12,6 @@ import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.replication.LeaderService;
 import io.twofold.runtime.Feature;
-import io.twofold.topology.metadata.ClusterMetadata;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,7 +46,7 @@ final class ComparedTypeRecorder {
   /** By table id, the state for which the catalog is complete. */
   private final Map<Integer, TableState> inspectedStates = new ConcurrentHashMap<>();
 
-  private record TableState(Catalog.Table table, String definitionVersion) {}
+  private record TableState(Catalog.Table table, String definitionVersion, int clusterVersion) {}
 
   private ComparedTypeRecorder(SchemaChanger changer, List<String> newIndexColumns) {
     this.changer = changer;
@@ -86,7 +85,8 @@ final class ComparedTypeRecorder {
     ComparedTypeRecorder recorder = new ComparedTypeRecorder(changer, columns);
     return columns.isEmpty() || !recorder.isEnabled()
         ? CompletableFuture.allOf()
-        : recorder.recordTypes(new TableState(catalog.getTable(add.table()), ""));
+        : recorder.recordTypes(
+            new TableState(catalog.getTable(add.table()), "", recorder.getClusterVersion()));
   }
 
   /**
@@ -113,9 +113,12 @@ final class ComparedTypeRecorder {
   }
 
   private boolean isEnabled() {
-    ClusterMetadata metadata = changer.topology().getMetadata();
     return changer.externalStores().installsGuards(Role.ROW)
-        && Feature.PRINTED_TYPES.isEnabledAt(metadata.state().clusterVersion());
+        && Feature.PRINTED_TYPES.isEnabledAt(getClusterVersion());
+  }
+
+  private int getClusterVersion() {
+    return changer.topology().getMetadata().state().clusterVersion();
   }
 
   private CompletableFuture<?> pollTables() {
@@ -138,7 +141,9 @@ final class ComparedTypeRecorder {
       return round;
     }
     for (Catalog.Table table : catalog.tables().values()) {
-      TableState state = new TableState(table, definitionVersions.getOrDefault(table.id(), ""));
+      TableState state =
+          new TableState(
+              table, definitionVersions.getOrDefault(table.id(), ""), getClusterVersion());
       if (needsInspection(table)
           && !state.equals(inspectedStates.get(table.id()))
           && stores.test(StoreName.ofTable(table.schema().name()))) {
@@ -213,7 +218,14 @@ final class ComparedTypeRecorder {
     }
     long newVersion = catalog.version() + 1;
     Map<String, Catalog.Table> tables = new LinkedHashMap<>(typed.tables());
-    tables.put(name, markChangedDefaults(typed.getTable(name), columns, newVersion));
+    Catalog.Table marked = markChangedDefaults(typed.getTable(name), columns, newVersion);
+    if (Feature.CHANGED_DEFAULTS.isEnabledAt(getClusterVersion())) {
+      boolean hasRoom = hasRoomForDefaults(typed, columns);
+      marked =
+          marked.withSchema(
+              marked.schema().mapColumns(column -> recordChangedDefault(column, columns, hasRoom)));
+    }
+    tables.put(name, marked);
     return tables.equals(typed.tables()) ? typed : typed.withTables(newVersion, tables);
   }
 
@@ -229,10 +241,7 @@ final class ComparedTypeRecorder {
         new LinkedHashMap<>(SqlTraits.addComparedTypes(catalog, table.id(), types).tables());
     // The names in columns may precede a rename.
     if (current.id() == table.id() && current.alteredVersion() == table.alteredVersion()) {
-      boolean mayAddDefaults =
-          CatalogLimits.computeOwnSize(catalog)
-                  + columns.stream().mapToInt(Column::getDefaultByteCount).sum()
-              <= Limits.MAX_CATALOG_BYTES;
+      boolean mayAddDefaults = hasRoomForDefaults(catalog, columns);
       tables.computeIfPresent(
           table.schema().name(),
           (_, typed) ->
@@ -261,20 +270,37 @@ final class ComparedTypeRecorder {
     TableSchema marked =
         schema.mapColumns(
             column ->
-                !schema.isKeyColumn(column.name()) && hasChangedDefault(column, storedColumns)
+                !schema.isKeyColumn(column.name())
+                        && storedColumns.stream().anyMatch(column::hasOtherDefault)
                     ? column.withTraits(column.traits().withComputedDefault(true))
                     : column);
     return marked.equals(schema) ? table : table.withSchema(marked).withAlteredVersion(newVersion);
   }
 
-  private static boolean hasChangedDefault(Column column, List<Column> storedColumns) {
-    return !column.traits().isComputed()
-        && storedColumns.stream()
-            .filter(stored -> stored.name().equals(column.name()))
-            .anyMatch(
-                stored ->
-                    stored.traits().hasComputedDefault()
-                        || !Objects.equals(stored.defaultValue(), column.defaultValue()));
+  private static boolean hasRoomForDefaults(Catalog catalog, List<Column> storedColumns) {
+    return CatalogLimits.computeOwnSize(catalog)
+            + storedColumns.stream().mapToInt(Column::getDefaultByteCount).sum()
+        <= Limits.MAX_CATALOG_BYTES;
+  }
+
+  /** Updates {@link SqlTraits#changedDefault} of a column whose default dry runs compute. */
+  private static Column recordChangedDefault(
+      Column column, List<Column> storedColumns, boolean hasRoom) {
+    Column stored =
+        storedColumns.stream()
+            .filter(each -> each.name().equals(column.name()))
+            .findAny()
+            .orElse(null);
+    if (stored == null || !column.traits().hasComputedDefault()) {
+      return column;
+    }
+    Value constant = stored.defaultValue();
+    Value changed = stored.traits().changedDefault();
+    if (constant != null && !hasOpaqueDefault(column)) {
+      boolean isRecordable = hasRoom || constant.equals(column.traits().changedDefault());
+      changed = isRecordable && !column.traits().isOpaque() ? constant : Value.NULL;
+    }
+    return column.withTraits(column.traits().withChangedDefault(changed));
   }
 
   private static Column updateDefault(Column column, List<Column> storedColumns, boolean mayAdd) {

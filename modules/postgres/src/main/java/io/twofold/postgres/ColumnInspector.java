@@ -135,6 +135,9 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
                     row.getBoolean(8),
                     readLabels(row.getArray(9))),
             qualifiedName)) {
+      if (stored.ignoredNames.contains(sql.name())) {
+        continue;
+      }
       stored.columnNames.put(sql.number(), sql.name());
       stored.baseTypes.put(sql.name(), sql.castType());
       try {
@@ -171,7 +174,9 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
                     row.getBoolean(7),
                     row.getString(8)),
             qualifiedName)) {
-      checkTypePart(part);
+      if (!stored.ignoredNames.contains(part.column())) {
+        checkTypePart(part);
+      }
     }
   }
 
@@ -271,14 +276,18 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
     if (!column.traits().isOpaque() || !OPAQUE_CONSTANT.matcher(expression).matches()) {
       return column;
     }
-    return session
-        .queryStrings(
+    List<String> texts =
+        session.queryStrings(
             "SELECT printed FROM concat((%s)::%s) printed WHERE octet_length(printed) <= %d"
-                .formatted(expression, sql.type(), Limits.MAX_DEFAULT_VALUE_BYTES))
-        .stream()
-        .findFirst()
-        .map(text -> column.withDefault(Value.of(text)))
-        .orElse(column);
+                .formatted(expression, sql.type(), Limits.MAX_DEFAULT_VALUE_BYTES));
+    if (!PrintedTypes.getExactCast(column).isEmpty()) {
+      texts = XmlDefaults.correctTexts(session, qualifiedName, column, texts);
+    }
+    if (texts.isEmpty()) {
+      stored.unrecordedLiteralNames.add(column.name());
+      return column;
+    }
+    return column.withDefault(Value.of(texts.getFirst()));
   }
 
   private static Column convertType(SqlColumn sql) {

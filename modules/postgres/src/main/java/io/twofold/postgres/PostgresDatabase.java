@@ -39,6 +39,7 @@ public final class PostgresDatabase implements RowDatabase {
   private final SessionPool pool;
   private final SessionPool dryRunPool;
   private final RowCalls rows;
+  private final DefaultMonitor defaults = new DefaultMonitor();
   private final ViewExclusion viewExclusion = new ViewExclusion();
   private volatile @Nullable NodeLease lease;
 
@@ -356,6 +357,12 @@ public final class PostgresDatabase implements RowDatabase {
                   session, foundingId, SqlSession.qualifyName(schemaName, name), name)
               .readColumns();
         });
+  }
+
+  @Override
+  public Map<Integer, String> findChangedDefaults(Caller caller, List<Catalog.Table> tables)
+      throws DatabaseException {
+    return runOnPooledSession(session -> defaults.findChangedColumns(session, caller, tables));
   }
 
   @Override

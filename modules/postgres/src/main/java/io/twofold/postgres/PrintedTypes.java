@@ -28,6 +28,15 @@ final class PrintedTypes {
         : type;
   }
 
+  /** Returns the cast that keeps the output function of {@code xml} from printing a value. */
+  static String getExactCast(Column column) {
+    return switch (column.traits().type()) {
+      case "xml" -> "::text";
+      case "xml[]" -> "::text[]";
+      default -> "";
+    };
+  }
+
   static TableSchema markColumns(TableSchema schema) {
     return new TableSchema(
         schema.name(),

@@ -119,7 +119,7 @@ final class SqlTable {
 
   /** Returns the select list for {@link #readRow}, from the alias {@code t}. */
   String formatOutputs() {
-    return join(columns, SqlTable::formatOutput);
+    return join(columns, this::formatOutput);
   }
 
   /**
@@ -286,7 +286,7 @@ final class SqlTable {
         join(keyColumns, column -> "t." + formatSortKey(column) + (isReversed ? " DESC" : ""));
     return session.query(
         "SELECT %s FROM %s t WHERE %s ORDER BY %s LIMIT ?"
-            .formatted(join(keyColumns, SqlTable::formatOutput), source, condition, order),
+            .formatted(join(keyColumns, this::formatOutput), source, condition, order),
         row -> readKey(row, 1),
         parameters.toArray());
   }
@@ -444,12 +444,28 @@ final class SqlTable {
     }
   }
 
-  private static String formatOutput(Column column) {
+  private String formatOutput(Column column) {
     if (PrintedTypes.isMarked(column)) {
       return "CASE WHEN t.%1$s NOTNULL THEN concat(t.%1$s) END AS %1$s"
           .formatted(quoteName(column.name()));
     }
-    return "t.%s::%s".formatted(quoteName(column.name()), SqlType.getName(column));
+    return "t.%s%s::%s"
+        .formatted(
+            quoteName(column.name()),
+            hasEarlierEntries(column) ? "" : PrintedTypes.getExactCast(column),
+            SqlType.getName(column));
+  }
+
+  /**
+   * Returns whether an index may hold the text that release 0.7.0 read. The finalization gives an
+   * {@code xml[]} a sort type, which rebuilds that index.
+   */
+  private boolean hasEarlierEntries(Column column) {
+    return table.indexes().definitions().stream()
+        .anyMatch(
+            index ->
+                index.columns().contains(column.name())
+                    && index.getSortType(index.columns().indexOf(column.name())).isEmpty());
   }
 
   private static String formatUnnest(Column column) {

@@ -17,6 +17,9 @@ import java.util.function.UnaryOperator;
 final class StoredDefinition {
   final List<String> keyNames;
 
+  /** The columns that the inspectors skip. */
+  final Set<String> ignoredNames = new HashSet<>();
+
   /** With the widest bounds that the table's types and constraints admit. */
   final Map<String, Column> columns = new LinkedHashMap<>();
 
@@ -42,6 +45,9 @@ final class StoredDefinition {
 
   /** The NOT NULL columns outside the key that have no default. */
   final List<String> requiredNames = new ArrayList<>();
+
+  /** The columns whose literal default the catalog cannot hold. */
+  final Set<String> unrecordedLiteralNames = new HashSet<>();
 
   final List<String> violations = new ArrayList<>();
 

@@ -131,11 +131,13 @@ final class TableDefinition {
       }
     }
     for (Map.Entry<String, String> names : newNamesByTemporaryName.entrySet()) {
+      requireUnusedName(names.getValue());
       renameColumn(names.getKey(), names.getValue());
     }
     Set<String> addedNames = Set.copyOf(newNames.subList(oldNames.size(), newNames.size()));
     for (Column column : schema.columns()) {
       if (addedNames.contains(column.name())) {
+        requireUnusedName(column.name());
         alterTable("ADD COLUMN " + formatColumn(column));
       }
     }
@@ -150,6 +152,18 @@ final class TableDefinition {
             && !SqlType.isInRange(time)
         ? column.withDefault(Value.NULL)
         : column;
+  }
+
+  private void requireUnusedName(String columnName) throws SQLException {
+    if (session.hasResult(
+        "SELECT FROM pg_attribute WHERE attrelid = ?::regclass AND attname = ? AND attnum > 0",
+        qualifiedName,
+        columnName)) {
+      throw TwofoldException.invalid(
+          ErrorCode.ALREADY_EXISTS,
+          "table %s already has a column %s in PostgreSQL; to use that, detach the table and attach it again"
+              .formatted(schema.name(), columnName));
+    }
   }
 
   private void renameColumn(String oldName, String newName) throws SQLException {

@@ -149,10 +149,11 @@ public final class TableGuard {
   /**
    * A condition on a row of {@code twofold_internal.tables} and the qualified name {@code used}. A
    * {@code regclass} is dumped by name, so this tells the restore of one table from that of the
-   * whole database.
+   * whole database. Columns may follow the recorded ones, since adding one changes no other value.
    */
   public static final String HAS_RECORDED_COLUMNS =
-      "(relation = to_regclass(used) AND column_signature = " + COLUMN_SIGNATURE + ")";
+      "(relation = to_regclass(used) AND starts_with(%s || ',', column_signature || ','))"
+          .formatted(COLUMN_SIGNATURE);
 
   /**
    * Outside the publication, a table can be made unlogged and then be emptied by a crash. That

@@ -217,6 +217,9 @@ final class TableInspector {
               stored.columns.putIfAbsent(
                   columnName, column.withTraits(column.traits().withComputedDefault(true))));
     }
+    stored.unrecordedLiteralNames.forEach(
+        columnName ->
+            stored.changeTraits(columnName, "", traits -> traits.withChangedDefault(Value.NULL)));
     return List.copyOf(stored.columns.values());
   }
 
@@ -256,7 +259,9 @@ final class TableInspector {
 
   /** Returns all that could reject or change a row that {@code schema} admits. */
   List<String> listFlushViolations(TableSchema schema) throws SQLException {
-    StoredDefinition stored = readDefinition(false, Set.of());
+    StoredDefinition stored =
+        readDefinition(
+            false, Set.of(), UnmanagedColumns.queryAlwaysValid(session, qualifiedName, schema));
     List<String> violations = new ArrayList<>(stored.violations);
     Map<String, Column> remainingColumns = new LinkedHashMap<>(stored.columns);
     for (Column column : schema.columns()) {
@@ -296,7 +301,11 @@ final class TableInspector {
     }
     remainingColumns
         .keySet()
-        .forEach(extra -> violations.add("column %s exists only in PostgreSQL".formatted(extra)));
+        .forEach(
+            extra ->
+                violations.add(
+                    "column %s exists only in PostgreSQL, and its constraint, domain or default could reject a row; remove that, or run ALTER TABLE %s DROP COLUMN %s"
+                        .formatted(extra, qualifiedName, SqlSession.quoteName(extra))));
     if (!stored.keyNames.stream().allMatch(schema::isKeyColumn)
         || stored.keyNames.size() != listKeyColumns(schema).size()) {
       violations.add("its primary key is not Twofold's key");
@@ -388,7 +397,14 @@ final class TableInspector {
   /** Reads the table as it will be after the alterations of {@code plannedSubjects}. */
   StoredDefinition readDefinition(boolean includesDefaults, Set<String> plannedSubjects)
       throws SQLException {
+    return readDefinition(includesDefaults, plannedSubjects, List.of());
+  }
+
+  private StoredDefinition readDefinition(
+      boolean includesDefaults, Set<String> plannedSubjects, List<String> ignoredNames)
+      throws SQLException {
     StoredDefinition stored = new StoredDefinition(session.queryStrings(KEY_NAMES, qualifiedName));
+    stored.ignoredNames.addAll(ignoredNames);
     for (Map.Entry<String, String> violation :
         session.query(
             VIOLATIONS, row -> Map.entry(row.getString(1), row.getString(2)), qualifiedName)) {

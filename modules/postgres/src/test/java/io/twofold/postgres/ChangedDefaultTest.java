@@ -11,6 +11,7 @@ import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import java.math.BigDecimal;
@@ -20,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Defaults that are changed in PostgreSQL while their table is attached. */
 class ChangedDefaultTest extends AttachedCluster {
@@ -52,6 +52,43 @@ class ChangedDefaultTest extends AttachedCluster {
         .containsEntry("details", Value.of("[]"))
         .containsEntry("unchanged", Value.of(4));
     assertThat(listComputedNames()).containsExactly("role", "total", "note", "level", "details");
+  }
+
+  /** No simulated time passes between a change and its write. Rows 1 to 3 are cached. */
+  @Test
+  void writeRightAfterAChangeNeverTakesTheFormerDefault() {
+    attachTables(
+        """
+        CREATE DOMAIN rank AS int DEFAULT 1;
+        CREATE TABLE t (id int PRIMARY KEY, a int DEFAULT 1, b int, c rank, d int NOT NULL DEFAULT 1)
+        """);
+    cluster.commit(createPut("t", 1));
+    cluster.commit(createGet("t", 2));
+    cluster.commit(createGet("t", 3));
+    assertChangeApplies("ALTER TABLE t ALTER a SET DEFAULT 2", "a", createPut("t", 1));
+    assertChangeApplies(
+        "ALTER TABLE t ALTER b SET DEFAULT 2",
+        "b",
+        new Operation.RowInsert("t", createKey(2), Map.of()));
+    assertChangeApplies("ALTER DOMAIN rank SET DEFAULT 2", "c", createPut("t", 1));
+    assertChangeApplies(
+        "ALTER TABLE t ALTER d SET DEFAULT 0",
+        "d",
+        new Operation.RowBoundedAdd(
+            "t", createKey(3), Map.of("d", Value.of(2)), true, Map.of(), Map.of()));
+  }
+
+  private void assertChangeApplies(String sql, String column, Operation write) {
+    runSql(url, sql);
+    Reply reply = cluster.execute(List.of(write));
+    if (!reply.isCommitted()) {
+      assertThat(reply.status()).isEqualTo(Status.RETRY);
+      assertThat(reply.error().message()).contains("default of column " + column);
+      cluster.world.runFor(DETECTION_MS);
+      cluster.commit(write);
+    }
+    int id = (int) ((Value.Int64) ((Operation.RowOperation) write).key().get("id")).value();
+    assertThat(readRow("t", id)).containsEntry(column, Value.of(2));
   }
 
   @Test
@@ -244,17 +281,17 @@ class ChangedDefaultTest extends AttachedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "tables10-5: a literal default is recorded as PostgreSQL prints it",
-      withExceptions = AssertionError.class)
   void recordedXmlDefaultKeepsItsDeclaration() {
-    String xml = "<?xml version=\"1.0\" encoding=\"UTF-8\"?><a/>";
-    attachTables("CREATE TABLE t (id int PRIMARY KEY, body xml DEFAULT '%s')".formatted(xml));
+    String xml = "<?xml version=\"1.0\" encoding=\"UTF-8\"?><a>é</a>";
+    attachTables(
+        "CREATE TABLE t (id int PRIMARY KEY, body xml DEFAULT '%1$s', pages xml[] DEFAULT ARRAY['%1$s'::xml])"
+            .formatted(xml));
 
     Catalog catalog = cluster.waitForChange(new SchemaChange.AttachTable("t"));
 
     assertThat(catalog.getTable("t").schema().getColumn("body").defaultValue())
         .isEqualTo(Value.of(xml));
+    assertThat(catalog.getTable("t").schema().getColumn("pages").defaultValue()).isNull();
   }
 
   private void migrate(String sql) {

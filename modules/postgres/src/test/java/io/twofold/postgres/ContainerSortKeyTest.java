@@ -57,6 +57,10 @@ class ContainerSortKeyTest extends AttachedCluster {
     bit(2)=00|01|10
     macaddr=00:00:00:00:00:0a|ff:00:00:00:00:00
     macaddr8=00:00:00:00:00:00:00:0a|ff:00:00:00:00:00:00:00
+    float8=-Infinity|-1e300|-10|-9.5|-9|-1e-300|-0|0|1e-300|0.05|0.5|1|1.5|9|10|1e300|Infinity|NaN
+    real=-1e10|0|0.1|9|10|1e10
+    interval=-1 day|0|00:00:00.5|1 day|24:00|9 days|10 days|1 mon|31 days
+    jsonb=9|10|"a"|[]|{}|null
     state=open|paid|in doubt|closed|NULL|
     """
         .formatted(INTEGERS, NUMBERS, DATES, TIMESTAMPS)
@@ -94,9 +98,28 @@ class ContainerSortKeyTest extends AttachedCluster {
     assertOrderOfPostgres(Map.of("int4multirange[]", () -> createArray(multiranges)));
   }
 
+  @Test
+  void jsonbAndCitextHaveTheOrderOfPostgres() {
+    assertOrderOfPostgres(
+        Map.of("jsonb", () -> createJson(2), "citext", () -> pick("|a|A|ab|aB|B|b|c")));
+  }
+
+  /** Its strings have one order in every collation. */
+  private String createJson(int depth) {
+    int kind = random.nextInt(depth == 0 ? 1 : 3);
+    if (kind == 0) {
+      return pick("null|true|false|-10|-9|-0.5|0|1|1.0|9|10|1e20|\"\"|\"a\"|\"ab\"|\"b\"");
+    }
+    return Stream.generate(
+            () -> (kind == 1 ? "" : quote(pick("a|b|aa")) + ":") + createJson(depth - 1))
+        .limit(random.nextInt(3))
+        .collect(joining(",", kind == 1 ? "[" : "{", kind == 1 ? "]" : "}"));
+  }
+
   private void assertOrderOfPostgres(Map<String, Supplier<String>> generatorsByType) {
     List<String> types = List.copyOf(generatorsByType.keySet());
-    startCluster("CREATE TYPE state AS ENUM ('open', 'paid', '', 'NULL', 'in doubt', 'closed')");
+    startCluster(
+        "CREATE EXTENSION citext; CREATE TYPE state AS ENUM ('open', 'paid', '', 'NULL', 'in doubt', 'closed')");
     for (String type : types) {
       runSql(
           url,

@@ -825,7 +825,7 @@ class ForeignChangesTest extends TestServer {
         CREATE UNIQUE INDEX i ON bills (fee) | is unique | DROP INDEX i
         CREATE RULE r AS ON DELETE TO bills DO INSTEAD NOTHING | rule r | DROP RULE r ON bills
         CREATE TABLE child () INHERITS (bills) | child table | DROP TABLE child
-        ALTER TABLE bills ADD extra int | columns | ALTER TABLE bills DROP extra
+        ALTER TABLE bills ADD extra int CHECK (extra > 0) | column extra | ALTER TABLE bills DROP extra
         """;
     int commitCount = 0;
     for (String line : cases.lines().toList()) {

@@ -30,8 +30,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** R117: an index orders a type that is held as text as PostgreSQL orders its values. */
 class IndexSortTypeTest extends AttachedCluster {
@@ -240,17 +238,43 @@ class IndexSortTypeTest extends AttachedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "transfer6-18: an entry holds the text of a type without a sort key",
-      withExceptions = MultipleFailuresError.class)
-  void lookupOrdersALaterJsonbByItsValue() {
-    attachTables(
-        "CREATE TABLE t (id int PRIMARY KEY, owner text, size jsonb); INSERT INTO t VALUES (1, 'x', '9'), (2, 'x', '10')");
+  void finalizationOrdersALaterJsonbByItsValue() {
+    startCluster(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, owner text, size jsonb, pages xml[]);
+        INSERT INTO t VALUES (1, 'x', '9', ARRAY['<?xml version="1.0"?><a/>'::xml]), (2, 'x', '10', NULL)
+        """);
+    int version = Feature.FURTHER_SORT_TYPES.getVersion();
+    restartHosts(version - 1);
+    attachAll();
     cluster.changeSchema(new SchemaChange.AddIndex("t", "by_owner", List.of("owner", "size")));
+    cluster.changeSchema(new SchemaChange.AddIndex("t", "by_pages", List.of("pages")));
+    assertThat(listIds("t", "by_owner", OWNER, false)).containsExactly(2L, 1L);
 
-    List<Long> ids = listIds("t", "by_owner", OWNER, false);
+    restartHosts(version);
+    cluster.cluster.waitFor(
+        "the upgrade ends", cluster.getService().changeCluster(new ClusterChange.Finalize()));
+    cluster.world.runFor(3_000);
 
-    assertAll(() -> assertThat(ids).containsExactly(1L, 2L));
+    assertThat(listIds("t", "by_owner", OWNER, false)).containsExactly(1L, 2L);
+    Value pages = readRow("t", 1).get("pages");
+    assertThat(pages.asString()).contains("<?xml");
+    assertThat(listIds("t", "by_pages", Map.of("pages", pages), false)).containsExactly(1L);
+  }
+
+  @Test
+  void lookupIsRefusedIfNoSortKeyOrdersALaterColumn() {
+    attachTables(
+        "CREATE TABLE t (id int PRIMARY KEY, owner text, rank int, hosts inet[]); INSERT INTO t VALUES (1, 'x', 1, '{::1}')");
+    cluster.changeSchema(
+        new SchemaChange.AddIndex("t", "by_owner", List.of("owner", "rank", "hosts")));
+    Map<String, Value> from = Map.of("rank", Value.NULL, "hosts", Value.NULL);
+
+    assertFails(createPageLookup(null), ErrorCode.TYPE_MISMATCH, "column hosts", "null in from");
+    Result result =
+        cluster.commit(
+            new Operation.RowScan("t", OWNER, from, Map.of(), 2, null).withIndex("by_owner"));
+    assertThat(((Result.Rows) result).rows()).hasSize(1);
   }
 
   @Test

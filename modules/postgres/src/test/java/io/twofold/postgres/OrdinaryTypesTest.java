@@ -3,7 +3,6 @@ package io.twofold.postgres;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.backup.Backup;
 import io.twofold.model.Catalog;
@@ -33,8 +32,6 @@ import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Types, checks, defaults, indexes and triggers that hold natively or by a dry run. */
 class OrdinaryTypesTest extends TestServer {
@@ -395,16 +392,23 @@ class OrdinaryTypesTest extends TestServer {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "tools10-3: the text of an array omits the declarations of its elements",
-      withExceptions = MultipleFailuresError.class)
   void updateOfAnotherColumnKeepsTheDeclarationsInAnXmlArray() {
     String text = "<?xml version=\"1.0\"?><a/>";
 
     updateRowWithXml("xml[]", "ARRAY['%s'::xml]".formatted(text));
 
-    List<String> storedTexts = runSql(url, "SELECT body[1]::text FROM t");
-    assertAll(() -> assertThat(storedTexts).containsExactly(text));
+    assertThat(runSql(url, "SELECT body[1]::text FROM t")).containsExactly(text);
+  }
+
+  @Test
+  void writtenXmlArrayKeepsItsDeclarations() {
+    Value array = Value.of("[0:1]={\"<?xml version='1.0'?><a/>\",NULL}");
+    attachTables("CREATE TABLE t (id int PRIMARY KEY, body xml[])");
+
+    cluster.commit(new Operation.RowPut("t", KEY, Map.of("body", array)));
+
+    assertFlushKeepsRows();
+    assertThat(readRow()).containsEntry("body", array);
   }
 
   private void updateRowWithXml(String type, String expression) {

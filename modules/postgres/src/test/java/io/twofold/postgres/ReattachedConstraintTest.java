@@ -146,7 +146,9 @@ class ReattachedConstraintTest extends TestServer {
   void refusalOfAStoppedTableIsReportedWhileAConstraintIsPending() {
     runSql(url, "CREATE TABLE zones (id int PRIMARY KEY)");
     cluster.waitForChange(new SchemaChange.AttachTable("zones"));
-    runSql(url, "ALTER TABLE vehicles DISABLE TRIGGER ALL; ALTER TABLE zones ADD name text");
+    runSql(
+        url,
+        "ALTER TABLE vehicles DISABLE TRIGGER ALL; ALTER TABLE zones DISABLE TRIGGER ALL, ADD name text NOT NULL");
     cluster.world.runFor(3_000);
 
     assertThatThrownBy(() -> cluster.waitForChange(new SchemaChange.AttachAllTables(true)))

@@ -25,8 +25,6 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The equality of PostgreSQL's types that a column holds as text. */
 class TextHeldEqualityTest extends AttachedCluster {
@@ -345,17 +343,37 @@ class TextHeldEqualityTest extends AttachedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "before cluster version 7, the catalog does not tell an enum from another type",
-      withExceptions = MultipleFailuresError.class)
   void copiedRangeOfAnEarlierAttachmentIsNotComparedAsText() {
-    TextHeldType type =
-        TextHeldType.findType(
-            Column.of("c", ColumnType.STRING)
-                .withTraits(SqlTraits.NONE.withComparedType("public.span")));
-    String key = type.findKey("[1.0,2)");
+    SqlTraits traits = SqlTraits.NONE.withComparedType("public.span");
+    Column column = Column.of("c", ColumnType.STRING).withTraits(traits);
+    TextHeldType type = TextHeldType.findType(column);
 
-    assertAll(() -> assertThat(key).isNull());
+    for (String range : List.of("[1.0,2)", " (,) ", "{[1,2), [3,4)}")) {
+      assertThat(type.findKey(range)).isNull();
+      assertThat(type.findStoredText(range)).isEqualTo(range);
+    }
+    assertThat(type.findKey("open, (late)")).isNotNull();
+    Column enumColumn = column.withTraits(traits.withLabels(List.of("[1,2)")));
+    assertThat(TextHeldType.findType(enumColumn).findKey("[1,2)")).isNotNull();
+  }
+
+  @Test
+  void indexOfACopyRefusesARangeThatItWouldMisorder(@TempDir Path directory) throws IOException {
+    attachTables("CREATE TABLE t (id int PRIMARY KEY, span int4range)");
+    url = createDatabase();
+    try (RowCluster source = cluster) {
+      cluster = RowCluster.createOnPostgres(2, url);
+      cluster.restore(source.takeBackup(directory, () -> {}));
+    }
+    SchemaChange addition = new SchemaChange.AddIndex("t", "by_span", List.of("id", "span"));
+    cluster.commit(createPut("t", 1, "span", "(1,5)"));
+
+    assertThatThrownBy(() -> cluster.waitForChange(addition))
+        .hasMessageContainingAll("cannot order column span", "id=1");
+    cluster.commit(createPut("t", 1, "span", "[2,5)"));
+    cluster.waitForChange(addition);
+
+    assertFails(createPut("t", 2, "span", "(1,5)"), ErrorCode.TYPE_MISMATCH, "by_span");
   }
 
   /** PostgreSQL is the reference: each text that Twofold can compare must compare as it does. */

@@ -66,6 +66,7 @@ final class CommandExecutor {
 
   void start(RowBranch branch) {
     CommandCursor commands = branch.getCommands();
+    branch.defaultCheck = null;
     branch.upgradedKeys = usesSeveralModes(commands) ? findUpgradedKeys(commands) : null;
     runCommands(branch);
   }
@@ -184,6 +185,10 @@ final class CommandExecutor {
     }
     if (outage != null) {
       branch.refuse(outage);
+      return null;
+    }
+    if (layout.isAttached()
+        && !completer.confirmDefaults(branch, layout, command, ruleEvaluator.createsRow(command))) {
       return null;
     }
     if (command.isScan()) {

@@ -42,6 +42,10 @@ final class IndexWriter {
       if (newValueKey != null && !index.admitsEntry(newValueKey, clusterVersion)) {
         throw new Rejection(ErrorCode.TOO_LARGE, index.describeOversizeRow(rowKey));
       }
+      String spellingError = newRow == null ? null : index.findSpellingError(rowKey, newRow);
+      if (spellingError != null) {
+        throw new Rejection(ErrorCode.TYPE_MISMATCH, spellingError);
+      }
       // A row that is older than its index may be too large to have an entry.
       boolean hasOldEntry = oldValueKey != null && index.fitsLimit(oldValueKey);
       if (!lockEntry(

@@ -64,6 +64,9 @@ final class RowBranch extends Branch implements Runnable {
   /** Likewise, of the dry run that computes the defaults to which that command adds. */
   WriteCompleter.@Nullable Verdict defaultsVerdict;
 
+  /** The latest check of defaults that the running request has joined, or null. */
+  StoreRestrictions.@Nullable DefaultCheck defaultCheck;
+
   /** The external tables that its commands have used, or null if there is none. */
   private @Nullable Set<Integer> tableIds;
 

@@ -57,6 +57,10 @@ final class RowIndexSource implements IndexBuilder.Source {
       if (!index.admitsEntry(valueKey, store.loop().getClusterVersion())) {
         return new IndexBuilder.Page(entryKeys, row.key(), index.describeOversizeRow(row.key()));
       }
+      String spellingError = index.findSpellingError(row.key(), row.value());
+      if (spellingError != null) {
+        return new IndexBuilder.Page(entryKeys, row.key(), spellingError);
+      }
       entryKeys.add(IndexKeys.toEntryKey(valueKey, row.key()));
     }
     return new IndexBuilder.Page(

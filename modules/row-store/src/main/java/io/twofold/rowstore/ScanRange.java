@@ -102,6 +102,7 @@ record ScanRange(byte[] key, byte[] fromKey, byte[] toKey, List<ShardId> shards)
       return this;
     }
     ColumnBinder.requireComparable(layout, "key", scan.key());
+    requireOrderedColumns(scan, index);
     List<Value> values = new ArrayList<>();
     for (String name : index.getColumnNames().subList(0, scan.key().size())) {
       Value value = bindNullableValue(layout, requireNonNull(scan.key().find(name)));
@@ -128,6 +129,24 @@ record ScanRange(byte[] key, byte[] fromKey, byte[] toKey, List<ShardId> shards)
     return bindIndex(scan, index, index.encodeValueKey(values), shards, true);
   }
 
+  /** A null bound asks for the entries in their stored order. */
+  private static void requireOrderedColumns(RowOperationView scan, IndexLayout index) {
+    if (scan.lowerBound().toMap().containsValue(Value.NULL)
+        || scan.upperBound().toMap().containsValue(Value.NULL)) {
+      return;
+    }
+    List<String> names = index.getColumnNames();
+    for (int position = Math.max(1, scan.key().size()); position < names.size(); position++) {
+      if (index.isUnordered(position)) {
+        ColumnBinder.requireOrdered(
+            index.getTable(),
+            names.get(position),
+            "an index does not order its values",
+            "use an index without it, or give it as null in from to list the rows in the order of the text");
+      }
+    }
+  }
+
   private static void requireOneSpelling(TableLayout layout, Column column, TextHeldType type) {
     if (!type.hasOneSpelling(column.traits())) {
       throw ColumnBinder.createError(
@@ -149,8 +168,9 @@ record ScanRange(byte[] key, byte[] fromKey, byte[] toKey, List<ShardId> shards)
   }
 
   /**
-   * A null bound asks for the entries in their stored order, whatever the column's type. So does a
-   * forward lookup with a key, which selects its rows by equality.
+   * A null bound asks for the entries in their stored order, whatever the column's type. A forward
+   * lookup with a key is left to {@link #requireOrderedColumns}, so that its resend can be
+   * compared.
    */
   private static void requireOrderedRange(RowOperationView scan, IndexLayout index) {
     TableLayout layout = index.getTable();

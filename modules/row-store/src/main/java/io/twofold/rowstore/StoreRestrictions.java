@@ -20,6 +20,24 @@ public interface StoreRestrictions {
     void refuseAttempts(@Nullable Integer tableId, TransactionError error);
   }
 
+  /** A comparison of some tables' defaults with the database, which requests share (R330). */
+  interface DefaultCheck {
+    boolean includesTable(int tableId);
+
+    boolean isFinished();
+
+    /** Returns why no write may take a default of the table, once this has finished, or null. */
+    @Nullable TransactionError findError(int tableId);
+  }
+
+  /**
+   * Returns a check of an attached table that begins after this call, and runs {@code onFinished}
+   * later. Returns null if the store needs none.
+   */
+  default @Nullable DefaultCheck joinDefaultCheck(int tableId, Runnable onFinished) {
+    return null;
+  }
+
   /** Returns the error for new requests while the rows cannot be read, and otherwise null. */
   default @Nullable TransactionError findOutage() {
     return null;

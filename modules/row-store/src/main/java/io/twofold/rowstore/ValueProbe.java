@@ -51,7 +51,8 @@ final class ValueProbe {
         numericPositions.set(position, !index.hasSortKey(position));
         values.set(position, shortenNumber(values.get(position)));
       } else if (type != null
-          && !type.hasOneSpelling(column.traits())
+          && (!type.hasOneSpelling(column.traits())
+              || type.isPossibleRange(values.get(position).asString()))
           && !type.isCanonicalOutput(values.get(position).asString())) {
         throw new Rejection(
             ErrorCode.TYPE_MISMATCH,

@@ -14,15 +14,18 @@ import io.twofold.model.Value;
 import io.twofold.rowstore.format.DryRunColumns;
 import io.twofold.rowstore.format.IndexLayout;
 import io.twofold.rowstore.format.RowCodec;
+import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteKey;
 import io.twofold.transaction.CommandResults;
+import io.twofold.transaction.textheld.ExactInputs;
 import io.twofold.transaction.textheld.TextHeldType;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +40,44 @@ final class WriteCompleter {
 
   WriteCompleter(StoreRestrictions restrictions) {
     this.restrictions = restrictions;
+  }
+
+  /**
+   * Returns whether a command on an attached table may run. One that could take a default from the
+   * catalog first awaits a check that began after its request arrived (R330). Returns false if the
+   * branch must wait or has ended.
+   */
+  boolean confirmDefaults(
+      RowBranch branch, TableLayout layout, RowCommand command, boolean isCreatingAdd) {
+    if (!isCreatingAdd && !omitsConstantDefault(layout, command)) {
+      return true;
+    }
+    int tableId = RowKeys.decodeTableId(command.getKey());
+    StoreRestrictions.DefaultCheck check = branch.defaultCheck;
+    if (check == null || !check.includesTable(tableId)) {
+      branch.defaultCheck = restrictions.joinDefaultCheck(tableId, branch);
+      return branch.defaultCheck == null;
+    }
+    TransactionError error = check.findError(tableId);
+    if (error != null) {
+      branch.refuse(error);
+    }
+    return check.isFinished() && error == null;
+  }
+
+  private static boolean omitsConstantDefault(TableLayout layout, RowCommand command) {
+    if (command.getType() != RowCommand.Type.WRITE
+        || command.getWriteKind() == RowCommand.WriteKind.UPDATE) {
+      return false;
+    }
+    BitSet writtenIndexes = command.listWrittenIndexes();
+    List<Column> columns = layout.getValueColumns();
+    return IntStream.range(0, columns.size())
+        .anyMatch(
+            index ->
+                !writtenIndexes.get(index)
+                    && !layout.isDropped(index)
+                    && !columns.get(index).traits().isComputed());
   }
 
   /**
@@ -225,12 +266,10 @@ final class WriteCompleter {
 
   /** Tells a loss from another spelling, for two values that differ. */
   private static boolean isRounded(Column column, Value exported, Value stored) {
-    TextHeldType type = TextHeldType.findType(column);
     return column.type() == ColumnType.TIMESTAMP
-        || (type != null
-            && exported instanceof Value.Text(String exportedText)
+        || (exported instanceof Value.Text(String exportedText)
             && stored instanceof Value.Text(String storedText)
-            && type.isOtherValue(exportedText, storedText));
+            && ExactInputs.isLoss(column, exportedText, storedText));
   }
 
   /** An {@code inet} that was attached before cluster version 7 is exported with every netmask. */

@@ -130,6 +130,12 @@ public enum Feature {
 
   // Imports and external databases.
 
+  /** An index orders {@code jsonb}, {@code citext} and further arrays by their values (R117). */
+  FURTHER_SORT_TYPES(8),
+
+  /** The catalog has the default that PostgreSQL has changed, for copies of its table. */
+  CHANGED_DEFAULTS(8),
+
   // Outcomes.
 
   /** A coordinator shard stores many outcomes in one record. */

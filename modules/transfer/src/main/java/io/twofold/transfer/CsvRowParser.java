@@ -30,7 +30,6 @@ final class CsvRowParser implements RecordParser {
   private final CSVFormat format;
   private final BytesFields bytesFields;
   private long lineNumber = 1;
-  private long emptyRowCount;
 
   /** The first line on which PostgreSQL's mark for null was read as a string, or 0. */
   private long nullMarkLineNumber;
@@ -62,7 +61,8 @@ final class CsvRowParser implements RecordParser {
     CSVParser parser = format.parse(hasNullMark() ? quotes : reader);
     for (CSVRecord row : parser) {
       InputFile.requireNoByteOrderMark(row.get(0));
-      if (!isEmptyRow(row, header, quotes.hasQuote(row.getCharacterPosition()))) {
+      if (!isEmptyRow(row, header, quotes.hasQuote(row.getCharacterPosition()))
+          || isRowOfEmptyStrings(row, header)) {
         if (header == null) {
           header = parseHeader(row);
           isHeaderSpaced =
@@ -76,11 +76,6 @@ final class CsvRowParser implements RecordParser {
           consumer.accept(
               new InputRecord(lineNumber, size, table.createOperation(parseRow(header, row))));
         }
-      } else if (hasNullMark()
-          && header != null
-          && row.size() == header.size()
-          && header.stream().allMatch(column -> column.type() == ColumnType.STRING)) {
-        emptyRowCount++;
       }
       lineNumber = parser.getCurrentLineNumber() + 1;
     }
@@ -103,9 +98,19 @@ final class CsvRowParser implements RecordParser {
     return lineNumber;
   }
 
-  @Override
-  public long getEmptyRowCount() {
-    return emptyRowCount;
+  /** Beside a mark, {@code COPY} writes empty strings as a spreadsheet writes an empty row. */
+  private boolean isRowOfEmptyStrings(CSVRecord emptyRow, @Nullable List<Column> header) {
+    if (!hasNullMark()
+        || header == null
+        || emptyRow.size() != header.size()
+        || header.stream().anyMatch(column -> column.type() != ColumnType.STRING)) {
+      return false;
+    }
+    if (dialect.emptyRows() == null) {
+      throw createError(
+          "the row has only empty fields, which beside a null mark may be empty strings. Give --empty-rows keep to import it, or --empty-rows skip");
+    }
+    return dialect.emptyRows() == Dialect.EmptyRows.KEEP;
   }
 
   /** Spaces or {@code ""} alone are data only in a row that has all the header's fields. */

@@ -214,13 +214,15 @@ public record ExportImport(
 
   private List<DataFile> openFiles(Catalog catalog, boolean overwrites) throws IOException {
     ExternalLimits limits = ExternalLimits.fetchLimits(client);
+    Catalog source = findHeader().map(OutcomeFiles.Header::catalog).orElse(Catalog.EMPTY);
     List<DataFile> files = new ArrayList<>();
     for (Map.Entry<StoreName, Path> file : export.listDataFiles().entrySet()) {
       StoreName store = file.getKey();
       ImportTarget target =
           store.isTable()
               ? new ImportTarget.Table(
-                  catalog, store.name(), overwrites, format.createFieldParser(true), limits)
+                      catalog, store.name(), overwrites, format.createFieldParser(true), limits)
+                  .withSource(source)
               : new ImportTarget.DocumentCollection(
                   catalog, store.name(), overwrites, true, limits);
       files.add(new DataFile(store, format.openFile(file.getValue(), target), target));

@@ -44,19 +44,10 @@ public final class FileImport {
   private long importedCount;
   private long skippedCount;
 
-  /**
-   * The numbers of records written by this run, and by earlier runs of the same import.
-   *
-   * @param emptyRowCount see {@link RecordParser#getEmptyRowCount}
-   */
-  public record Counts(long imported, long skipped, long emptyRowCount) {
-    public Counts(long imported, long skipped) {
-      this(imported, skipped, 0);
-    }
-
+  /** The numbers of records written by this run, and by earlier runs of the same import. */
+  public record Counts(long imported, long skipped) {
     Counts addCounts(Counts other) {
-      return new Counts(
-          imported + other.imported, skipped + other.skipped, emptyRowCount + other.emptyRowCount);
+      return new Counts(imported + other.imported, skipped + other.skipped);
     }
   }
 
@@ -99,18 +90,15 @@ public final class FileImport {
   public static Counts writeRecords(
       InputFile file, ImportTarget target, String options, BatchWriter writer) throws IOException {
     FileImport run = new FileImport(file, target, writer);
-    long emptyRowCount = readBatches(file, target, options, run::sendBatch);
+    readBatches(file, target, options, run::sendBatch);
     while (!run.sentBatches.isEmpty()) {
       run.awaitOldestBatch();
     }
-    return new Counts(run.importedCount, run.skippedCount, emptyRowCount);
+    return new Counts(run.importedCount, run.skippedCount);
   }
 
-  /**
-   * Passes each batch of a file to {@code consumer}, with its name. Returns {@link
-   * RecordParser#getEmptyRowCount}.
-   */
-  static long readBatches(
+  /** Passes each batch of a file to {@code consumer}, with its name. */
+  static void readBatches(
       InputFile file,
       ImportTarget target,
       String options,
@@ -119,9 +107,8 @@ public final class FileImport {
     byte[] digest = InputFile.computeDigest(file.path(), target.getId() + "\n" + options + "\n");
     RecordBatcher batcher =
         new RecordBatcher(HexFormat.of().formatHex(digest, 0, NAME_DIGEST_BYTES) + "/", consumer);
-    long emptyRowCount = file.readRecords(batcher::addRecord);
+    file.readRecords(batcher::addRecord);
     batcher.flushBatch();
-    return emptyRowCount;
   }
 
   /** Waits for earlier batches with a key of this one, so that a key's records apply in order. */

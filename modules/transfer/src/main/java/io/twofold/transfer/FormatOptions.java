@@ -91,6 +91,13 @@ public final class FormatOptions {
           "keep or trim the spaces around unquoted text in csv. Default: keep, unless the header has a space after each separator.")
   private Dialect.@Nullable Spaces spaces;
 
+  @Option(
+      names = "--empty-rows",
+      paramLabel = "MODE",
+      description =
+          "keep or skip a csv row of only empty string fields, if --null gives a mark. Default: refuse the file.")
+  private Dialect.@Nullable EmptyRows emptyRows;
+
   @Option(names = "--encoding", paramLabel = "NAME", description = "Default: UTF-8.")
   private Charset charset = UTF_8;
 
@@ -121,6 +128,9 @@ public final class FormatOptions {
     if (spaces == Dialect.Spaces.TRIM) {
       text += "trim";
     }
+    if (emptyRows == Dialect.EmptyRows.KEEP) {
+      text += "empty";
+    }
     boolean hasDefaults = nullText == null && !lacksHeader && columns == null && timeZone == null;
     return hasDefaults ? text : text + Arrays.asList(nullText, lacksHeader, columns, timeZone);
   }
@@ -137,7 +147,8 @@ public final class FormatOptions {
               nullText,
               columns == null && lacksHeader ? table.listColumnNames() : columns,
               bytesEncoding,
-              spaces);
+              spaces,
+              emptyRows);
       return chosen == Format.CSV
           ? new CsvRowParser(table, dialect)
           : new PostgresTextParser(table, dialect, format == null);

@@ -20,6 +20,7 @@ import io.twofold.server.json.JsonInput;
 import io.twofold.server.json.ReplyJson;
 import io.twofold.transaction.BoundOperation;
 import io.twofold.transaction.InternalArgument;
+import io.twofold.transaction.textheld.ExactInputs;
 import io.twofold.transaction.textheld.TextHeldType;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -71,6 +72,9 @@ public sealed interface ImportTarget {
     private final Set<String> ignoredColumnNames = new HashSet<>();
     private final RowBinder binder = new RowBinder(ONE_SHARD_EACH);
 
+    /** The source's traits of an export's columns, by name. */
+    private final Map<String, SqlTraits> sourceTraits = new HashMap<>();
+
     public Table(
         Catalog catalog,
         String name,
@@ -85,6 +89,14 @@ public sealed interface ImportTarget {
       table.schema().columns().forEach(column -> columns.put(column.name(), column));
       keyNames.addAll(table.schema().partitionKey());
       keyNames.addAll(table.schema().clusteringKey());
+    }
+
+    /** Takes the types of an export's values from the catalog of its cluster. */
+    Table withSource(Catalog source) {
+      Optional.ofNullable(source.tables().get(table.schema().name())).stream()
+          .flatMap(original -> original.schema().columns().stream())
+          .forEach(column -> sourceTraits.put(column.name(), column.traits()));
+      return this;
     }
 
     @Override
@@ -103,6 +115,7 @@ public sealed interface ImportTarget {
 
     boolean mayHaveConstantDefault(Column column) {
       return column.defaultValue() != null
+          || column.traits().changedDefault() != null
           || (column.traits().isOpaque() && !limits.recordsOpaqueDefaults());
     }
 
@@ -212,6 +225,7 @@ public sealed interface ImportTarget {
                   "the type of column %s would round the exported value %s; give it the source's type"
                       .formatted(name, normalized.describe()));
             }
+            requireVerifiableValue(column, value);
             limits.checkValue(column, value);
             (keyNames.contains(name) ? key : values).put(name, normalized);
           });
@@ -230,6 +244,18 @@ public sealed interface ImportTarget {
       return type != null
           && converted instanceof Value.Text(String text)
           && type.isOtherValue(text, requireNonNull(type.findStoredText(text)));
+    }
+
+    private void requireVerifiableValue(Column column, Value value) {
+      if (fieldParser.isExport()
+          && value instanceof Value.Text(String text)
+          && !ExactInputs.isVerifiable(
+              sourceTraits.getOrDefault(column.name(), SqlTraits.NONE), column, text)) {
+        throw TwofoldException.invalid(
+            ErrorCode.TYPE_MISMATCH,
+            "the type %s of column %s could round or truncate the exported value %s; give it the source's type, or import this file with --table to let PostgreSQL convert its values"
+                .formatted(column.traits().getComparedType(), column.name(), value.describe()));
+      }
     }
 
     private static void requireCopiedType(Column column, Value value) {

@@ -43,13 +43,11 @@ public record InputFile(Path path, Charset charset, Supplier<RecordParser> parse
     }
   }
 
-  /** Returns {@link RecordParser#getEmptyRowCount}. */
-  long readRecords(Consumer<InputRecord> consumer) {
+  void readRecords(Consumer<InputRecord> consumer) {
     RecordParser parser = parserFactory.get();
     try (BufferedReader reader = Files.newBufferedReader(path, charset)) {
       skipByteOrderMark(reader);
       parser.parseRecords(reader, consumer);
-      return parser.getEmptyRowCount();
     } catch (TwofoldException e) {
       throw createError(parser.getLineNumber(), String.valueOf(e.getMessage()));
     } catch (IOException e) {

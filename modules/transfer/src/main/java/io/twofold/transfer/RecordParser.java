@@ -10,9 +10,4 @@ interface RecordParser {
 
   /** Returns the line on which the current record starts. */
   long getLineNumber();
-
-  /** Returns the number of skipped rows that could also be records of only empty strings. */
-  default long getEmptyRowCount() {
-    return 0;
-  }
 }

@@ -30,14 +30,11 @@ public final class TraitOmissions {
                         .map(Column::traits)
                         .findAny()
                         .orElse(SqlTraits.NONE);
-                List<String> omissions = listOmissions(column.traits(), keptTraits);
+                List<String> omissions = listOmissions(getLostTraits(column), keptTraits);
                 if (column.type() == ColumnType.TIMESTAMP
                     && column.traits().isChecked()
                     && !keptTraits.isChecked()) {
                   omissions.add("any rounding of its fractional seconds");
-                }
-                if (column.hasOutdatedDefault() && !keptTraits.isComputed()) {
-                  omissions.add("the change of its default, so they get the former default again");
                 }
                 if (!keptTraits.isOpaque()) {
                   omissions.addAll(listUncheckedIndexes(table, column));
@@ -54,6 +51,13 @@ public final class TraitOmissions {
           "The rows keep their values, but new writes lack these definitions of the source's PostgreSQL tables:");
     }
     return lines;
+  }
+
+  /** A copy keeps a constant that has replaced the default. */
+  private static SqlTraits getLostTraits(Column column) {
+    return column.hasReplacedDefault() && column.toCopy().defaultValue() != null
+        ? column.traits().withComputedDefault(false)
+        : column.traits();
   }
 
   /** Only PostgreSQL gives the equal values of some types one text. */

@@ -41,7 +41,7 @@ class CsvNullMarkTest {
             false,
             new FieldParser(null, false),
             new ExternalLimits(true, false, recordsOpaqueDefaults));
-    new CsvRowParser(table, new Dialect(',', "NULL", null, null, null))
+    new CsvRowParser(table, new Dialect(',', "NULL", null, null, null, null))
         .parseRecords(
             new BufferedReader(new StringReader("id,details\n1,NULL\n")),
             record -> table.validateOperation(record.operation()));

@@ -82,11 +82,11 @@ final class InputFuzzTest {
     fuzzImport(
         "id,f,s,b,at\n1,1.5e3,\"a,\"\"b\",AA==,2030-01-01 00:00:00Z\n-2,,,,\n",
         table,
-        () -> new CsvRowParser(table, new Dialect(',', null, null, null, null)));
+        () -> new CsvRowParser(table, new Dialect(',', null, null, null, null, null)));
     fuzzImport(
         "1\t1.5e3\ta\\tb\t\\\\x00\t2030-01-01 00:00:00+00\n-2\t\\N\t\t\\N\t\\N\n",
         table,
-        () -> new PostgresTextParser(table, new Dialect('\t', null, null, null, null), true));
+        () -> new PostgresTextParser(table, new Dialect('\t', null, null, null, null, null), true));
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.twofold.backup.OutputDirectory;
 import io.twofold.cli.OutputOption;
 import io.twofold.configuration.CommandException;
 import io.twofold.model.Catalog;
+import io.twofold.model.Column;
 import io.twofold.model.ExpiryPolicy;
 import io.twofold.model.StoreName;
 import io.twofold.server.json.JsonOutput;
@@ -88,7 +89,7 @@ public final class ExportCommand implements Callable<Integer> {
     for (Catalog.Table table : catalog.tables().values()) {
       Files.write(
           schemas.resolve(table.schema().name() + SCHEMA_SUFFIX),
-          SchemaJson.encodeTable(table.getCheckedSchema()).toBytes(),
+          SchemaJson.encodeTable(table.getCheckedSchema().mapColumns(Column::toCopy)).toBytes(),
           StandardOpenOption.CREATE_NEW);
     }
     try (LineFiles files = new LineFiles(staging.resolve(TABLES), catalog.tables().keySet())) {

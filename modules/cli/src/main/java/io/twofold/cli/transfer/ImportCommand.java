@@ -128,15 +128,7 @@ public final class ImportCommand implements Callable<Integer> {
                   ? "drop their tables and collections first."
                   : "use --replace with a new --run-id."));
     }
-    if (counts.emptyRowCount() > 0) {
-      System.err.printf(
-          "Skipped %d row(s) of only empty fields. To import one as empty strings, write a field as \"\".%n",
-          counts.emptyRowCount());
-    }
-    output.print(
-        new TreeMap<>(
-            Map.of(
-                "imported", counts.imported(), "skipped", skippedCount + counts.emptyRowCount())));
+    output.print(new TreeMap<>(Map.of("imported", counts.imported(), "skipped", skippedCount)));
     return 0;
   }
 

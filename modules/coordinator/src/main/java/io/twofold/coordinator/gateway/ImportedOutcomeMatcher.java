@@ -111,7 +111,11 @@ record ImportedOutcomeMatcher(RequestBinder binder) {
       ClientCall call, Outcome outcome, Catalog definition, Catalog source) {
     Catalog masked =
         AmbiguousColumns.maskNames(
-            definition, source, call.catalog, FormerSchemaComparer.listStores(call));
+            definition,
+            source,
+            call.catalog,
+            FormerSchemaComparer.listStores(call),
+            !Fingerprints.hasStrongHash(outcome.fingerprint()));
     return !masked.equals(definition) && compareUnder(masked, call, outcome) == null;
   }
 

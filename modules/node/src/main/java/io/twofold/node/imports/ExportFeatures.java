@@ -27,6 +27,12 @@ public final class ExportFeatures {
     if (IndexSortTypes.isUsedIn(catalog)) {
       features.add(Feature.INDEX_SORT_TYPES);
     }
+    if (IndexSortTypes.hasFurtherTypes(catalog)) {
+      features.add(Feature.FURTHER_SORT_TYPES);
+    }
+    if (SqlTraits.hasChangedDefaults(catalog)) {
+      features.add(Feature.CHANGED_DEFAULTS);
+    }
     for (Catalog.Table table : catalog.tables().values()) {
       addPhaseFeature(table.indexes(), features);
       if (table.indexes().hasConstraint()) {

@@ -19,6 +19,7 @@ import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Feature;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -55,6 +56,7 @@ final class ExternalRowStore extends ForwardingStore
   private final BatchReplayer replayer;
   private final DatabaseReads reads;
   private final DryRunQueue dryRuns;
+  private final DefaultChecks defaultChecks;
   private final WriteBehind writeBehind;
   private BooleanSupplier outdatedAddCheck = () -> false;
   private IntPredicate preparedWriteCheck = _ -> true;
@@ -76,6 +78,7 @@ final class ExternalRowStore extends ForwardingStore
     this.monitor = monitor;
     this.dirtyMemory = dirtyMemory;
     this.dryRuns = new DryRunQueue(link);
+    this.defaultChecks = new DefaultChecks(link);
     this.cache = new RowCache(store.getCache(), link::getCatalog);
     this.dirtySet = new DirtySet(store, dirtyRecords, oldestWrite, dirtyMemory);
     this.pendingTables = new PendingTables(link);
@@ -307,6 +310,14 @@ final class ExternalRowStore extends ForwardingStore
   public void startDryRun(
       RowDryRun dryRun, BooleanSupplier isNeeded, Consumer<RowDryRun.Outcome> callback) {
     dryRuns.addDryRun(dryRun, isNeeded, callback);
+  }
+
+  /** Before cluster version 7 the catalog never follows a changed default. */
+  @Override
+  public @Nullable DefaultCheck joinDefaultCheck(int tableId, Runnable onFinished) {
+    return Feature.PRINTED_TYPES.isEnabledAt(link.loop().getClusterVersion())
+        ? defaultChecks.joinCheck(tableId, onFinished)
+        : null;
   }
 
   long getDirtyBytes() {

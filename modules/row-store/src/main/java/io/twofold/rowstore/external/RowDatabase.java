@@ -302,6 +302,15 @@ public interface RowDatabase extends AutoCloseable {
     return List.of();
   }
 
+  /**
+   * Returns, by table id, a column of each of {@code tables} whose default in the database differs
+   * from the one that writes take. It sees each change that has committed before this call.
+   */
+  default Map<Integer, String> findChangedDefaults(Caller caller, List<Catalog.Table> tables)
+      throws DatabaseException {
+    return Map.of();
+  }
+
   /** Returns whether a table differs from its record, or has none. Changes nothing. */
   boolean isTableChanged(String foundingId, Catalog.Table table) throws DatabaseException;
 

@@ -2,6 +2,7 @@ package io.twofold.rowstore.format;
 
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.IndexSortTypes;
 import io.twofold.model.Limits;
 import io.twofold.model.TableIndexes;
 import io.twofold.model.Value;
@@ -9,10 +10,12 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Feature;
 import io.twofold.transaction.textheld.SortKey;
+import io.twofold.transaction.textheld.TextHeldType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class IndexLayout {
   /** Above the size of all values that fit their limit, with their escapes and sort keys. */
   private static final int MAX_ENCODED_BYTES = 5 * Limits.MAX_INDEXED_BYTES;
+
+  private static final Pattern ARRAY_BOUNDS = Pattern.compile("^(?:\\[-?\\d+:-?\\d+])+=");
 
   private final TableLayout table;
   private final TableIndexes.Index definition;
@@ -50,6 +55,35 @@ public final class IndexLayout {
   /** Returns whether the entries have a {@link SortKey} for the column at {@code position}. */
   public boolean hasSortKey(int position) {
     return sortKeyEncoders.get(position) != null;
+  }
+
+  /** See {@link IndexSortTypes#isUnordered}. */
+  public boolean isUnordered(int position) {
+    return IndexSortTypes.isUnordered(table.schema, definition, position);
+  }
+
+  /**
+   * Returns why a row's entry would be out of order, or null. No PostgreSQL prints the ranges and
+   * arrays of a restored or imported column, and their sort keys rely on that spelling.
+   */
+  public @Nullable String findSpellingError(byte[] rowKey, byte[] row) {
+    for (int position = 0; position < definition.sortTypes().size(); position++) {
+      Column column = table.getStoredColumn(storedIndexes[position]);
+      Function<String, SortKey> encoder = sortKeyEncoders.get(position);
+      TextHeldType type = column.traits().isOpaqueCopy() ? TextHeldType.findType(column) : null;
+      if (type != null
+          && encoder != null
+          && IndexSortTypes.isContainer(definition.getSortType(position))
+          && table.decodeStoredValue(rowKey, row, storedIndexes[position])
+              instanceof Value.Text(String text)
+          && (encoder.apply(text).isMalformed()
+              || (type.hasCanonicalOutput()
+                  && !type.isCanonicalOutput(ARRAY_BOUNDS.matcher(text).replaceFirst(""))))) {
+        return "%s cannot order column %s of %s; give the value as PostgreSQL prints the type %s"
+            .formatted(describe(), column.name(), table.describeKey(rowKey), type.getName());
+      }
+    }
+    return null;
   }
 
   /** Returns the layout that this index would have without sort types. */

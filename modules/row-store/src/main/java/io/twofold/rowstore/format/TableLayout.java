@@ -38,7 +38,7 @@ public final class TableLayout {
   private static final Column DROPPED = Column.of("dropped", ColumnType.BYTES).withNullable();
 
   private final Catalog.Table table;
-  private final TableSchema schema;
+  final TableSchema schema;
   private final ByteKey prefix;
   private final List<Column> keyColumns = new ArrayList<>();
   private final List<Column> valueColumns = new ArrayList<>();
@@ -113,6 +113,11 @@ public final class TableLayout {
             .sum();
     this.dryRunColumns = new DryRunColumns(keyColumns, valueColumns);
     this.indexes = new IndexLayouts(this, table.id(), table.indexes());
+  }
+
+  /** Returns whether PostgreSQL, and not the catalog, defines the table's defaults. */
+  public boolean isAttached() {
+    return table.attachedVersion() > 0;
   }
 
   public DryRunColumns getDryRunColumns() {

@@ -12,6 +12,7 @@ import io.twofold.model.KeyType;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
+import io.twofold.model.SqlTraits;
 import io.twofold.model.TableIndexes;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Tiering;
@@ -40,22 +41,31 @@ public final class CatalogCodec {
   private static final int FORMER_DEFINITIONS_FORMAT_VERSION = 8;
   private static final int TIERING_FORMAT_VERSION = 9;
 
+  /** Has an optional tiering, and marks definitions that release 0.7.0 would misread. */
+  private static final int VERSION_8_FORMAT_VERSION = 10;
+
   private CatalogCodec() {}
 
   public static void encode(Catalog catalog, ByteWriter writer) {
     ShardMap shardMap = catalog.changedShardMap();
     int earlierFormat = shardMap == null ? FORMAT_VERSION : SHARD_MAP_FORMAT_VERSION;
     String coldUrl = catalog.tiering().url();
+    boolean hasVersion8Definition =
+        IndexSortTypes.hasFurtherTypes(catalog) || SqlTraits.hasChangedDefaults(catalog);
     boolean needsClusterVersion7 =
-        coldUrl != null || FormerDefinitions.isUsedIn(catalog) || IndexSortTypes.isUsedIn(catalog);
+        hasVersion8Definition
+            || coldUrl != null
+            || FormerDefinitions.isUsedIn(catalog)
+            || IndexSortTypes.isUsedIn(catalog);
     int laterFormat =
         needsClusterVersion7 ? FORMER_DEFINITIONS_FORMAT_VERSION : VERSION_6_FORMAT_VERSION;
     boolean isLaterFormat = needsClusterVersion6(catalog) || needsClusterVersion7;
+    int format =
+        coldUrl != null ? TIERING_FORMAT_VERSION : isLaterFormat ? laterFormat : earlierFormat;
     writer
         .writeByte(0)
         .writeByte(0)
-        .writeByte(
-            coldUrl != null ? TIERING_FORMAT_VERSION : isLaterFormat ? laterFormat : earlierFormat)
+        .writeByte(hasVersion8Definition ? VERSION_8_FORMAT_VERSION : format)
         .writeBytes(SchemaProtos.toProto(catalog).toByteArray());
     if (isLaterFormat) {
       writer.writeBoolean(shardMap != null);
@@ -67,6 +77,9 @@ public final class CatalogCodec {
       writer.writeList(
           catalog.formerDefinitions(),
           (former, output) -> encode(former.withoutImported(), output));
+    }
+    if (hasVersion8Definition) {
+      writer.writeBoolean(coldUrl != null);
     }
     if (coldUrl != null) {
       Tiering tiering = catalog.tiering();
@@ -103,12 +116,12 @@ public final class CatalogCodec {
       return decodeFormat1(version, nextId, reader);
     }
     int formatVersion = reader.readByte();
-    if (formatVersion < 2 || formatVersion > TIERING_FORMAT_VERSION) {
+    if (formatVersion < 2 || formatVersion > VERSION_8_FORMAT_VERSION) {
       throw new DecodingException(
           "catalog has format version "
               + formatVersion
               + ", expected 2 to "
-              + TIERING_FORMAT_VERSION);
+              + VERSION_8_FORMAT_VERSION);
     }
     try {
       Catalog catalog = SchemaProtos.fromProto(Proto.Catalog.parseFrom(reader.readBytes()));
@@ -120,6 +133,7 @@ public final class CatalogCodec {
         catalog = catalog.withFormerDefinitions(reader.readList(CatalogCodec::decode));
       }
       return formatVersion == TIERING_FORMAT_VERSION
+              || (formatVersion == VERSION_8_FORMAT_VERSION && reader.readBoolean())
           ? catalog.withTiering(decodeTiering(reader))
           : catalog;
     } catch (InvalidProtocolBufferException e) {

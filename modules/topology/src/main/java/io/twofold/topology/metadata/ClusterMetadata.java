@@ -62,7 +62,9 @@ public record ClusterMetadata(
     Catalog newCatalog =
         Feature.INDEX_SORT_TYPES.isEnabledAt(state.clusterVersion())
             ? IndexSortTypes.updateIndexes(
-                changed, Math.max(changed.version(), catalog.version() + 1))
+                changed,
+                Math.max(changed.version(), catalog.version() + 1),
+                Feature.FURTHER_SORT_TYPES.isEnabledAt(state.clusterVersion()))
             : changed;
     Catalog recorded =
         newCatalog.version() > catalog.version()

@@ -142,7 +142,8 @@ public final class Finalizer {
     return Feature.CONSTRAINT_REVALIDATION.isEnabledAt(version)
             && !Feature.CONSTRAINT_REVALIDATION.isEnabledAt(state.clusterVersion())
         ? raised.withCatalog(ConstraintRepairs.markEarlierAcceptances(metadata.catalog()))
-        : raised;
+        // The indexes take the sort types of the new version.
+        : raised.withCatalog(metadata.catalog());
   }
 
   private static String formatMembers(ClusterMetadata metadata, IntPredicate isSelected) {

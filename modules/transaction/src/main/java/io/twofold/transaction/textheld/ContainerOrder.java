@@ -2,6 +2,7 @@ package io.twofold.transaction.textheld;
 
 import io.twofold.model.IndexSortTypes;
 import io.twofold.model.Limits;
+import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,11 +13,13 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes the {@link SortKey} of an array, a range or a multirange, which is a stored format.
+ * Encodes the {@link SortKey} of an array, a range, a multirange, a {@code jsonb} or a {@code
+ * citext}, which is a stored format.
  *
  * <p>No order is a prefix of another of its type, and each starts between {@link #LIST_END} and
  * {@link #NULL_ELEMENT}, so that the orders of the elements can be concatenated. An order has at
- * most twice the bytes of its text, and 100 more, on which the limit of an index entry relies.
+ * most twice the bytes of its text, and 100 more, on which the limit of an index entry relies. It
+ * may have four times as many if the key omits the text.
  */
 final class ContainerOrder {
   private static final String LIST_END = "!";
@@ -36,6 +39,8 @@ final class ContainerOrder {
   /** It has no exponent, which a copy's text could use to make a short text's order long. */
   private static final Pattern NUMBER = Pattern.compile("-?(?:\\d++(?:\\.\\d++)?|Infinity)|NaN");
 
+  private static final Pattern FLOAT =
+      Pattern.compile("-?\\d++(?:\\.\\d++)?(?:[eE][+-]?\\d{1,4})?");
   private static final Pattern TRAILING_ZEROS = Pattern.compile("(?:(\\.\\d*[1-9])|\\.)0++(?!\\d)");
   private static final Pattern TIME =
       Pattern.compile("(\\d{4,7})(-\\d\\d-\\d\\d(?: [\\d:.]++)?)(?:\\+00)?( BC)?");
@@ -58,14 +63,20 @@ final class ContainerOrder {
   static Function<String, SortKey> createEncoder(String sortType) {
     Encoder encoder = createOrderEncoder(sortType);
     boolean hasFractions = IndexSortTypes.hasNumericElements(sortType);
+    // No lookup's key and no unique index has these types. Without the text, equal values tie.
+    boolean omitsText =
+        IndexSortTypes.isFurther(sortType) && !sortType.endsWith(IndexSortTypes.XML);
     return text -> {
       // A longer text exceeds the limit of every index, and no text in PostgreSQL has U+0000.
       String order =
           text.length() > Limits.MAX_INDEXED_BYTES || text.contains("\0")
               ? null
               : encoder.findOrder(text);
-      return order == null
-          ? new SortKey(SortKey.MALFORMED, text)
+      if (order == null) {
+        return new SortKey(SortKey.MALFORMED, text);
+      }
+      return omitsText
+          ? new SortKey(order, "")
           : new SortKey(order, hasFractions ? TRAILING_ZEROS.matcher(text).replaceAll("$1") : text);
     };
   }
@@ -86,7 +97,11 @@ final class ContainerOrder {
     return switch (sortType) {
       case IndexSortTypes.INTEGER, IndexSortTypes.NUMERIC -> ContainerOrder::findNumberOrder;
       case IndexSortTypes.TIMESTAMP -> ContainerOrder::findTimeOrder;
-      case IndexSortTypes.TEXT -> text -> STRING + text + "\0";
+      case IndexSortTypes.TEXT, IndexSortTypes.XML -> text -> STRING + text + "\0";
+      case IndexSortTypes.CITEXT -> text -> STRING + foldCase(text) + "\0";
+      case IndexSortTypes.JSONB -> JsonbOrder::findOrder;
+      case IndexSortTypes.FLOAT -> ContainerOrder::findFloatOrder;
+      case IndexSortTypes.INTERVAL -> ContainerOrder::findIntervalOrder;
       default -> createLabelEncoder(IndexSortTypes.listLabels(sortType));
     };
   }
@@ -102,6 +117,22 @@ final class ContainerOrder {
   private static @Nullable String findNumberOrder(String text) {
     String shortest = NUMBER.matcher(text).matches() ? NumericText.findShortestText(text) : null;
     return shortest == null ? null : SortKey.formatNumberOrder(shortest) + NUMBER_END;
+  }
+
+  private static String foldCase(String text) {
+    int[] codePoints = text.codePoints().map(Character::toLowerCase).toArray();
+    return new String(codePoints, 0, codePoints.length);
+  }
+
+  private static @Nullable String findFloatOrder(String text) {
+    return FLOAT.matcher(text).matches()
+        ? SortKey.formatScientificOrder(new BigDecimal(text))
+        : findNumberOrder(text);
+  }
+
+  private static @Nullable String findIntervalOrder(String text) {
+    String seconds = IntervalText.findKey(text);
+    return seconds == null ? null : findFloatOrder(seconds.replace("inf", "Inf"));
   }
 
   /** Serves dates too. After the signed year, the text has the order of the values. */

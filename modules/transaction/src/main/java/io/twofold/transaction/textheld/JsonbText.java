@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class JsonbText {
   private static final int MAX_DEPTH = 200;
 
-  private static final JsonFactory FACTORY =
+  static final JsonFactory FACTORY =
       JsonFactory.builder()
           .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .streamReadConstraints(
@@ -40,6 +40,17 @@ final class JsonbText {
   /** Is {@link #findKey} for an operand, which a filter compares with each row of a page. */
   static @Nullable String findOperandKey(String text) {
     return OPERAND_KEYS.computeIfAbsent(text, JsonbText::findKey);
+  }
+
+  /** Returns false if an object repeats a name, of which a {@code jsonb} keeps only the last. */
+  static boolean hasDistinctNames(String text) {
+    try (JsonParser parser = FACTORY.createParser(text)) {
+      parser.enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION).nextToken();
+      parser.skipChildren();
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Returns a text that equal values share, or null. */

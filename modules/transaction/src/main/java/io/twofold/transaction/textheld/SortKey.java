@@ -3,6 +3,7 @@ package io.twofold.transaction.textheld;
 import static java.util.stream.Collectors.joining;
 
 import io.twofold.model.IndexSortTypes;
+import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,7 @@ public record SortKey(String order, String text) {
       case IndexSortTypes.NUMERIC -> SortKey::encodeNumber;
       case IndexSortTypes.INTERVAL -> SortKey::encodeInterval;
       case IndexSortTypes.INET -> SortKey::encodeAddress;
+      case IndexSortTypes.JSONB, IndexSortTypes.CITEXT -> ContainerOrder.createEncoder(sortType);
       default ->
           IndexSortTypes.isContainer(sortType)
               ? ContainerOrder.createEncoder(sortType)
@@ -75,6 +77,27 @@ public record SortKey(String order, String text) {
     String seconds = IntervalText.findKey(text);
     SortKey number = seconds == null ? null : encodeNumber(seconds);
     return number == null ? new SortKey(MALFORMED, text) : new SortKey(number.order, "");
+  }
+
+  /** Returns whether the encoded text was no value of its type. */
+  public boolean isMalformed() {
+    return order.equals(MALFORMED);
+  }
+
+  /**
+   * Is {@link #formatNumberOrder} by exponent and digits, so that its length follows that of the
+   * shortest spelling. No order is a prefix of another.
+   */
+  static String formatScientificOrder(BigDecimal number) {
+    if (number.signum() == 0) {
+      return NON_NEGATIVE + NEGATIVE_INFINITY;
+    }
+    BigDecimal stripped = number.stripTrailingZeros();
+    long exponent = (long) stripped.precision() - stripped.scale();
+    String digits = stripped.unscaledValue().abs().toString();
+    return number.signum() < 0
+        ? NEGATIVE + formatNumberOrder(Long.toString(-exponent)) + complementDigits(digits)
+        : NON_NEGATIVE + formatNumberOrder(Long.toString(exponent)) + digits + " ";
   }
 
   static String formatNumberOrder(String shortest) {

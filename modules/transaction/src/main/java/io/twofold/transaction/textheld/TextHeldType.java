@@ -27,13 +27,21 @@ public final class TextHeldType {
   /** Bounds {@link #TYPES}, which a catalog fills only with the names of its types. */
   private static final int MAX_CACHED_TYPE_COUNT = 1_024;
 
-  private static final Map<String, TextHeldType> TYPES = new ConcurrentHashMap<>();
+  private static final Map<Key, TextHeldType> TYPES = new ConcurrentHashMap<>();
   private static final Set<String> PARSED_TYPES = Set.of("interval", "jsonb");
   private static final Set<String> ROUNDED_ARRAY_TYPES =
       Set.of("numeric[]", "real[]", "interval[]");
   private static final Pattern ELEMENT_SEPARATOR = Pattern.compile("[{},\"]+");
 
+  /** A range, or a multirange or an array of ranges, in any spelling. */
+  private static final Pattern RANGE_LITERAL =
+      Pattern.compile("(?s)[\\s{\"]*+[\\[(][^,]*+,.*[)\\]][\\s}\"]*+");
+
+  /** {@code mayBeRange}: see {@link #findType}. */
+  private record Key(String name, boolean mayBeRange) {}
+
   private final String name;
+  private final boolean mayBeRange;
   private final boolean isNumeric;
 
   /** That of a {@code numeric}, or 0 if it has none or none is recorded. */
@@ -47,8 +55,9 @@ public final class TextHeldType {
   /** See {@link CanonicalOutputs}. Null for any other type. */
   private final @Nullable Predicate<String> canonicalForm;
 
-  private TextHeldType(String name) {
-    this.name = name;
+  private TextHeldType(Key key) {
+    this.name = key.name();
+    this.mayBeRange = key.mayBeRange();
     Matcher numeric = NUMERIC.matcher(name);
     isNumeric = numeric.matches();
     boolean hasScale = isNumeric && numeric.group(1) != null;
@@ -67,7 +76,14 @@ public final class TextHeldType {
     if (TYPES.size() > MAX_CACHED_TYPE_COUNT) {
       TYPES.clear();
     }
-    return TYPES.computeIfAbsent(name, TextHeldType::new);
+    // A copy from before cluster version 7 has only the name of a user's type, and no labels.
+    SqlTraits traits = column.traits();
+    boolean mayBeRange =
+        traits.isOpaqueCopy()
+            && traits.labels().isEmpty()
+            && name.contains(".")
+            && !name.startsWith("pg_catalog.");
+    return TYPES.computeIfAbsent(new Key(name, mayBeRange), TextHeldType::new);
   }
 
   public String getName() {
@@ -119,7 +135,7 @@ public final class TextHeldType {
    */
   public boolean isOtherValue(String given, String stored) {
     if (ROUNDED_ARRAY_TYPES.contains(name)) {
-      TextHeldType element = new TextHeldType(name.equals("interval[]") ? "interval" : "numeric");
+      TextHeldType element = createRoundedElementType();
       String[] givenElements = ELEMENT_SEPARATOR.split(given, -1);
       String[] storedElements = ELEMENT_SEPARATOR.split(stored, -1);
       return givenElements.length == storedElements.length
@@ -134,9 +150,29 @@ public final class TextHeldType {
     return givenKey != null && storedKey != null && !givenKey.equals(storedKey);
   }
 
+  /** Returns whether {@link #isOtherValue} finds every change of the value of {@code given}. */
+  boolean detectsOtherValue(String given) {
+    if (ROUNDED_ARRAY_TYPES.contains(name)) {
+      TextHeldType element = createRoundedElementType();
+      return ELEMENT_SEPARATOR
+          .splitAsStream(given)
+          .allMatch(text -> text.isEmpty() || text.equals("NULL") || element.findKey(text) != null);
+    }
+    return findKey(given) != null || isCanonicalOutput(given);
+  }
+
+  private TextHeldType createRoundedElementType() {
+    return new TextHeldType(new Key(name.equals("interval[]") ? "interval" : "numeric", false));
+  }
+
   /** Returns a text that equal values share, or null if the value is unknown. */
   public @Nullable String findKey(String text) {
-    return keyFinder == null ? null : keyFinder.apply(text);
+    return keyFinder == null || isPossibleRange(text) ? null : keyFinder.apply(text);
+  }
+
+  /** Returns whether {@code text} may be a range with other spellings, and no enum's label. */
+  public boolean isPossibleRange(String text) {
+    return mayBeRange && RANGE_LITERAL.matcher(text).matches();
   }
 
   /**
@@ -154,11 +190,15 @@ public final class TextHeldType {
         name.equals("inet") && !text.contains("/")
             ? text + (text.contains(":") ? "/128" : "/32")
             : text;
-    return keyFinder == null || findKey(stored) != null ? stored : null;
+    return keyFinder == null || keyFinder.apply(stored) != null ? stored : null;
   }
 
   /** Returns why {@link #findKey} has no result for an operand. */
   public String describeUnknownOperand() {
+    if (mayBeRange) {
+      return "the catalog does not tell whether the type %s is an enum, so the value must be a label that is no range"
+          .formatted(name);
+    }
     return keyFinder == null
         ? "only PostgreSQL can compare the type " + name
         : "the value must be a valid %s, as PostgreSQL prints it".formatted(name);

@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restored or imported column may hold any text, and each row must keep its index entry. */
@@ -89,6 +90,31 @@ class ContainerOrderTest {
         assertThat(key.text()).isEqualTo(text);
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          jsonb             | [ | 1,    | 1]
+          jsonb             | [ | -1,   | 1]
+          jsonb             | [ | 1e-999,| 1]
+          jsonb             | [ | [],   | 1]
+          jsonb             | [ | "",   | 1]
+          array of jsonb    | { | 1,    | 1}
+          array of float    | { | 1,    | 1}
+          array of interval | { | 9year,| 1day}
+          array of citext   | { | a,    | a}
+          """)
+  void keyWithoutItsTextHasAtMostFourTimesItsSize(
+      String sortType, String start, String element, String end) {
+    String text = start + element.repeat(100) + end;
+
+    SortKey key = ContainerOrder.createEncoder(sortType).apply(text);
+
+    assertThat(key.text()).isEmpty();
+    assertThat(countEncodedBytes(key.order())).isLessThanOrEqualTo(4 * text.length());
   }
 
   /** A key has two bytes for U+0000. */

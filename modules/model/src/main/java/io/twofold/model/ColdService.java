@@ -26,6 +26,9 @@ public interface ColdService {
 
   CompletableFuture<ColdStatus> getColdStatus();
 
-  /** Deletes one of {@link ColdStatus#foreignPins}, whose holder can then lose its documents. */
+  /**
+   * Deletes one of {@link ColdStatus#foreignPins}, whose holder can then lose its documents. The
+   * part of a name before its first dash stands for all foreign pins of that holder.
+   */
   CompletableFuture<ColdStatus> deletePin(String name);
 }

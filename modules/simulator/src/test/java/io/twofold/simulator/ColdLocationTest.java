@@ -36,7 +36,7 @@ class ColdLocationTest {
           return false;
         });
 
-    assertThat(location.deleteUnpinnedGenerations()).isEqualTo(FORK_PIN.floor());
+    assertThat(location.deleteUnpinnedGenerations(OWN_PIN.floor())).isEqualTo(FORK_PIN.floor());
 
     assertThat(store.getObjects()).containsKey(SEGMENT);
     // The marker now exceeds the fork's floor, and its previous pin proves that nothing is lost.
@@ -47,7 +47,7 @@ class ColdLocationTest {
   void forkThatPinsAfterTheDeletionHasDiverged() throws IOException {
     assertThat(location.hasDiverged(FORK_PIN, null)).isFalse();
 
-    location.deleteUnpinnedGenerations();
+    location.deleteUnpinnedGenerations(OWN_PIN.floor());
     location.writePin(FORK_PIN);
 
     assertThat(store.getObjects()).doesNotContainKey(SEGMENT);
@@ -55,12 +55,19 @@ class ColdLocationTest {
   }
 
   @Test
+  void clusterWhosePinWasDeletedKeepsItsOwnSegments() throws IOException {
+    location.deleteUnpinnedGenerations(FORK_PIN.floor());
+
+    assertThat(store.getObjects()).containsKey(SEGMENT);
+  }
+
+  @Test
   void nothingIsDeletedBesideAnUnknownPinOrWithoutAnyPin() throws IOException {
     store.putObjectIfAbsent("pins/unknown", new byte[] {1});
-    assertThatThrownBy(location::deleteUnpinnedGenerations).hasMessageContaining("not a pin");
+    assertThatThrownBy(() -> location.deleteUnpinnedGenerations(OWN_PIN.floor())).hasMessageContaining("not a pin");
 
     store.getObjects().keySet().removeIf(name -> name.startsWith("pins/"));
-    assertThatThrownBy(location::deleteUnpinnedGenerations).hasMessageContaining("no pin");
+    assertThatThrownBy(() -> location.deleteUnpinnedGenerations(OWN_PIN.floor())).hasMessageContaining("no pin");
 
     assertThat(store.getObjects()).containsKey(SEGMENT);
   }

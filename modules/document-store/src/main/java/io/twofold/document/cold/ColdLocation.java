@@ -67,9 +67,13 @@ public record ColdLocation(ObjectStore store) {
     return markers.isEmpty() ? 0 : markers.getLast();
   }
 
-  /** Deletes the generations that no pin claims (R279), and returns the lowest that may remain. */
-  public long deleteUnpinnedGenerations() throws IOException {
-    long firstFloor = readLowestFloor();
+  /**
+   * Deletes the generations that no pin claims (R279), and returns the lowest that may remain.
+   *
+   * @param ownFloor protects the caller even if an operator has deleted its pins
+   */
+  public long deleteUnpinnedGenerations(long ownFloor) throws IOException {
+    long firstFloor = Math.min(ownFloor, readLowestFloor());
     List<Long> markers = listNumbers(MARKER_DIRECTORY);
     if (markers.isEmpty() || markers.getLast() < firstFloor) {
       writeFlag(MARKER_DIRECTORY + "/" + firstFloor);

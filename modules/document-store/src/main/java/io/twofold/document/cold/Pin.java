@@ -17,6 +17,10 @@ public record Pin(String name, long floor) {
     return new Pin(historyId.replaceAll("[^A-Za-z0-9]", "") + "-" + floor + "-" + suffix, floor);
   }
 
+  public String getHolder() {
+    return name.substring(0, name.indexOf('-'));
+  }
+
   public static Optional<Pin> parseName(String name) {
     Matcher matcher = NAME.matcher(name);
     return matcher.matches()

@@ -1,5 +1,6 @@
 package io.twofold.node.cold;
 
+import java.io.IOException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.archive.ArchiveConfig;
@@ -228,33 +229,53 @@ public final class ClusterColdTier implements ColdService, ColdTier, AutoCloseab
     return statusReader.readStatus();
   }
 
+  /** Lists before it reads the ledger, which therefore has every own pin among those listed. */
   @Override
   public CompletableFuture<ColdStatus> deletePin(String name) {
     return topology
         .fetchMetadata()
-        .thenComposeAsync(metadata -> deleteForeignPin(metadata, name), loop)
+        .thenComposeAsync(metadata -> listNamedPins(metadata, name), loop)
+        .thenCompose(
+            pins ->
+                topology
+                    .fetchMetadata()
+                    .thenComposeAsync(metadata -> deleteForeignPins(metadata, pins), loop))
         .thenCompose(_ -> getColdStatus());
   }
 
-  private CompletableFuture<Pin> deleteForeignPin(ClusterMetadata metadata, String name) {
+  private CompletableFuture<List<Pin>> listNamedPins(ClusterMetadata metadata, String name) {
     if (metadata.catalog().tiering().url() == null) {
       throw createRefusal("the cluster has no cold tier");
     }
-    Pin pin =
-        Pin.parseName(name)
-            .orElseThrow(
-                () -> createRefusal("name must be one of the foreign_pins of the cold status"));
-    if (PinLedger.read(metadata).hasPin(pin)) {
+    return runCommand(
+        () ->
+            openLocation().listPins().stream()
+                .filter(pin -> pin.name().equals(name) || pin.getHolder().equals(name))
+                .toList());
+  }
+
+  private CompletableFuture<List<Pin>> deleteForeignPins(ClusterMetadata metadata, List<Pin> pins) {
+    PinLedger ledger = PinLedger.read(metadata);
+    List<Pin> foreignPins = pins.stream().filter(pin -> !ledger.hasPin(pin)).toList();
+    if (foreignPins.isEmpty()) {
       throw createRefusal(
-          "pin " + name + " is this cluster's own, which deletes it when it is due");
+          pins.isEmpty()
+              ? "the location has no pin or holder of that name; see the foreign_pins of the cold status"
+              : "that pin is this cluster's own, which deletes it when it is due");
     }
-    BlockingTask<Pin> deletion =
+    return runCommand(
         () -> {
-          new ColdLocation(context.connection().getStore()).deletePins(List.of(pin));
-          return pin;
-        };
-    return LocationCheck.addTimeout(
-        loop, BlockingTask.submit(commandWorker, loop, deletion), UNPIN_TIMEOUT_MS);
+          openLocation().deletePins(foreignPins);
+          return foreignPins;
+        });
+  }
+
+  private ColdLocation openLocation() throws IOException {
+    return new ColdLocation(context.connection().getStore());
+  }
+
+  private <T> CompletableFuture<T> runCommand(BlockingTask<T> task) {
+    return LocationCheck.addTimeout(loop, BlockingTask.submit(commandWorker, loop, task), UNPIN_TIMEOUT_MS);
   }
 
   @Override

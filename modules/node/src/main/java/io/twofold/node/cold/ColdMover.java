@@ -35,7 +35,7 @@ final class ColdMover {
   /** A batch that compresses to a fifth of this fills one segment. */
   private static final long BATCH_TEXT_BYTES = 64 << 20;
 
-  private static final long IDLE_DELAY_MS = 1_000;
+  private static final long IDLE_DELAY_MS = 250;
   private static final long POLL_DELAY_MS = 100;
   private static final long BUSY_DELAY_MS = 20;
 

@@ -118,9 +118,7 @@ final class PinDriver {
     }
     String archiveId = stoppedId.get();
     long floor =
-        PinLedger.read(metadata).entries().stream()
-            .mapToLong(entry -> entry.pin().floor())
-            .reduce(ColdSettings.getTiering(metadata).floor(), Math::min);
+        Math.min(PinLedger.read(metadata).getLowestFloor(), ColdSettings.getTiering(metadata).floor());
     Pin pin = createPin(floor, "archive" + Integer.toHexString(archiveId.hashCode()));
     return runTask(
             location -> {
@@ -219,7 +217,7 @@ final class PinDriver {
     return runTask(
             location -> {
               location.deletePins(superseded);
-              return location.deleteUnpinnedGenerations();
+              return location.deleteUnpinnedGenerations(current.withoutPins(superseded).getLowestFloor());
             })
         .thenCompose(
             floor ->

@@ -67,6 +67,11 @@ record PinLedger(List<Entry> entries, boolean isDiverged, long erasedGeneration)
     return entries.reversed().stream().filter(Entry::isChecked).map(Entry::pin).findFirst();
   }
 
+  /** Returns {@link Long#MAX_VALUE} without pins. */
+  long getLowestFloor() {
+    return entries.stream().mapToLong(entry -> entry.pin.floor()).min().orElse(Long.MAX_VALUE);
+  }
+
   boolean hasPin(Pin pin) {
     return entries.stream().anyMatch(entry -> entry.pin.equals(pin));
   }

@@ -169,7 +169,7 @@ class ColdDeletionTest extends TieredCluster {
   }
 
   @Test
-  void pinOfAnotherClusterKeepsItsSegments() throws IOException {
+  void pinsOfAnotherClusterKeepItsSegmentsUntilItsHolderIsUnpinned() throws IOException {
     commit(putTrip("secret-key", 7));
     moveAll(TALLY_COUNT + 1);
     long floor = Pin.parseName(getColdStatus().lowestPin()).orElseThrow().floor();
@@ -181,6 +181,10 @@ class ColdDeletionTest extends TieredCluster {
 
     assertThat(hasSegmentWith("secret-key")).isTrue();
     assertThat(getColdStatus().foreignPins()).containsExactly(foreignPin.name());
+    new ColdLocation(objects).writePin(Pin.create("fork", floor, "2"));
+    waitFor(getService().getColdTier().deletePin("fork"));
+    world.runFor(1_000);
+    assertThat(hasSegmentWith("secret-key")).isFalse();
   }
 
   @Test

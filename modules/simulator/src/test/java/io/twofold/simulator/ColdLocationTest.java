@@ -64,10 +64,12 @@ class ColdLocationTest {
   @Test
   void nothingIsDeletedBesideAnUnknownPinOrWithoutAnyPin() throws IOException {
     store.putObjectIfAbsent("pins/unknown", new byte[] {1});
-    assertThatThrownBy(() -> location.deleteUnpinnedGenerations(OWN_PIN.floor())).hasMessageContaining("not a pin");
+    assertThatThrownBy(() -> location.deleteUnpinnedGenerations(OWN_PIN.floor()))
+        .hasMessageContaining("not a pin");
 
     store.getObjects().keySet().removeIf(name -> name.startsWith("pins/"));
-    assertThatThrownBy(() -> location.deleteUnpinnedGenerations(OWN_PIN.floor())).hasMessageContaining("no pin");
+    assertThatThrownBy(() -> location.deleteUnpinnedGenerations(OWN_PIN.floor()))
+        .hasMessageContaining("no pin");
 
     assertThat(store.getObjects()).containsKey(SEGMENT);
   }

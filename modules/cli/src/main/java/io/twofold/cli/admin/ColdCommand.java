@@ -71,7 +71,10 @@ public final class ColdCommand {
       description =
           "Give up the claim of a stopped archive or an abandoned cluster on old segments.")
   void deletePin(
-      @Parameters(paramLabel = "NAME", description = "One of the foreign_pins of `cold status`, or its part before the first dash for all of that holder.")
+      @Parameters(
+              paramLabel = "NAME",
+              description =
+                  "One of the foreign_pins of `cold status`, or its part before the first dash for all of that holder.")
           String name,
       @Option(names = "--yes", description = "Confirm that its holder may lose its cold documents.")
           boolean isConfirmed,

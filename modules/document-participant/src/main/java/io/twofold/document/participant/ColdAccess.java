@@ -113,7 +113,7 @@ final class ColdAccess {
       return;
     }
     getHeads(branch).prefetchBodies(listNextKeys(branch));
-    if (isOneShotWrite(branch) || branch.coldWaitMs >= MAX_WAIT_MS) {
+    if (mustRestart(branch) || branch.coldWaitMs >= MAX_WAIT_MS) {
       refuseWhileFetching(hold);
       return;
     }
@@ -136,8 +136,13 @@ final class ColdAccess {
     var _ = hasArrived.thenAccept(isInTime -> loop.execute(() -> onEnded.accept(isInTime)));
   }
 
-  private static boolean isOneShotWrite(DocumentBranch branch) {
-    return branch.isPrepareRequested() && branch.getRequestNumber() == 1;
+  /**
+   * A one-shot transaction may hold hot locks on other shards, even if it only reads here. A scan
+   * spans all shards, and gets a short page unless this shard prepares.
+   */
+  private static boolean mustRestart(DocumentBranch branch) {
+    return branch.isDistributedOneShot()
+        && (branch.isPrepareRequested() || branch.runningScan == null);
   }
 
   /** Returns the documents that the running scan, or else the request, will probably read. */

@@ -165,6 +165,11 @@ final class DocumentBranch extends Branch implements Runnable {
     return super.preload() + pendingWriteCount + getScannedRanges().size();
   }
 
+  /** Returns whether the request is a one-shot transaction that writes, or spans shards. */
+  boolean isDistributedOneShot() {
+    return isCommitting() && getRequestNumber() == 1 && isDistributed();
+  }
+
   long getWaitDeadlineMs() {
     return getLockDeadlineMs();
   }

@@ -1,6 +1,5 @@
 package io.twofold.node.cold;
 
-import java.io.IOException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.archive.ArchiveConfig;
@@ -39,6 +38,7 @@ import io.twofold.topology.Topology;
 import io.twofold.topology.TopologySettings;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.ColdSettings;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -275,7 +275,8 @@ public final class ClusterColdTier implements ColdService, ColdTier, AutoCloseab
   }
 
   private <T> CompletableFuture<T> runCommand(BlockingTask<T> task) {
-    return LocationCheck.addTimeout(loop, BlockingTask.submit(commandWorker, loop, task), UNPIN_TIMEOUT_MS);
+    return LocationCheck.addTimeout(
+        loop, BlockingTask.submit(commandWorker, loop, task), UNPIN_TIMEOUT_MS);
   }
 
   @Override

@@ -118,7 +118,8 @@ final class PinDriver {
     }
     String archiveId = stoppedId.get();
     long floor =
-        Math.min(PinLedger.read(metadata).getLowestFloor(), ColdSettings.getTiering(metadata).floor());
+        Math.min(
+            PinLedger.read(metadata).getLowestFloor(), ColdSettings.getTiering(metadata).floor());
     Pin pin = createPin(floor, "archive" + Integer.toHexString(archiveId.hashCode()));
     return runTask(
             location -> {
@@ -217,7 +218,8 @@ final class PinDriver {
     return runTask(
             location -> {
               location.deletePins(superseded);
-              return location.deleteUnpinnedGenerations(current.withoutPins(superseded).getLowestFloor());
+              return location.deleteUnpinnedGenerations(
+                  current.withoutPins(superseded).getLowestFloor());
             })
         .thenCompose(
             floor ->

@@ -112,6 +112,28 @@ class ColdDeletionTest extends TieredCluster {
   }
 
   @Test
+  void documentThatAnUnfinishedPassHasMovedKeepsItsSegment() {
+    // Each segment gets one document.
+    Set<String> smallLimits = Set.of("cold_segment_bytes", "cold_chunk_document_count");
+    world.setLimits(
+        limit ->
+            smallLimits.contains(limit.name())
+                ? Math.min(8, limit.smallValue())
+                : limit.defaultValue());
+    commit(second.delete());
+    setTiering("1d");
+    world.runFor(2_000);
+    objects.failWrites(name -> name.startsWith("segments/") && !getSegments().isEmpty());
+
+    setTiering("0s");
+    awaitColdCount(1);
+    objects.failWrites(name -> name.startsWith("segments/"));
+    world.runFor(ERASURE_MS);
+
+    assertThat(readCounts(first, kept, moved)).containsOnly(0L);
+  }
+
+  @Test
   void lockedDocumentKeepsItsGeneration() {
     moveAll(TALLY_COUNT);
     String handle = beginWith(ID, first.read());

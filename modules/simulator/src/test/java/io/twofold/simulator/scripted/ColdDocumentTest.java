@@ -33,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Moves, reads and recalls of cold documents (R270 to R275). */
 class ColdDocumentTest extends TieredCluster {
@@ -181,8 +182,12 @@ class ColdDocumentTest extends TieredCluster {
 
     assertThat(listKeys(lookUpDriver(7), null)).containsExactlyInAnyOrder(key0, key1);
     // The head of key1 has the entries of an earlier version of the indexes.
-    commit(deleteTrip(key1));
     objects.setCondition(Condition.UNREACHABLE);
+    restartDocumentNodes();
+    assertThat(call(createOneShot(ID, 3_000, deleteTrip(key1))).status()).isEqualTo(Status.RETRY);
+    objects.setCondition(Condition.HEALTHY);
+    world.runFor(1_000);
+    commit(deleteTrip(key1));
     assertThat(listKeys(lookUpDriver(7), null)).containsExactly(key0);
   }
 
@@ -233,13 +238,19 @@ class ColdDocumentTest extends TieredCluster {
     }
   }
 
-  @Test
-  void oneShotWriteHoldsNoLockWhileItsReadHangs() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneShotWriteHoldsNoLockWhileItsReadHangs(boolean editsDocument) {
     Tally depot = createTallyInOtherStore();
     moveAll(TALLY_COUNT);
     blockWorker("cold-reader");
 
-    CompletableFuture<Reply> correction = submit(ID, depot.readForUpdate(), first.increment());
+    CompletableFuture<Reply> correction =
+        submit(
+            ID,
+            depot.readForUpdate(),
+            depot.increment(),
+            editsDocument ? first.increment() : first.read());
     for (int index = 0; index < 20; index++) {
       assertThat(call(createOneShot(createId(), 100, depot.increment())).status())
           .isEqualTo(Status.COMMITTED);
@@ -248,7 +259,16 @@ class ColdDocumentTest extends TieredCluster {
     unblockWorkers();
 
     assertThat(waitFor(correction).status()).isEqualTo(Status.COMMITTED);
-    assertThat(readCounts(first)).containsExactly(1L);
+    assertThat(readCounts(first, depot)).containsExactly(editsDocument ? 1L : 0L, 21L);
+  }
+
+  @Test
+  void interactiveCommitWaitsForItsRecall() {
+    Tally depot = createTallyInOtherStore();
+    moveAll(TALLY_COUNT);
+    String handle = beginWith(ID, depot.increment());
+
+    assertThat(call(createCommit(handle, first.increment())).status()).isEqualTo(Status.COMMITTED);
   }
 
   @Test

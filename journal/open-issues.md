@@ -5,14 +5,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 
 ## Lost data and wrong answers
 
-| Trigger | Name | Test |
-|---|---|---|
-| Former directories start beside an unmoved node while no database answers, and restart later, or that node had kept its lease. | [`history7-3`](bugs/former-directories-served-while-the-moved-nodes-were-stopped.md) | `IsolatedCopyTest.formerDirectoriesThatRestartAfterAnOutageOfTheDatabasesServeNoStaleRead` |
-| Most replicas start on old images, and a lost commit reaches its other voter only after that has answered them. | [`history6-1`](bugs/old-images-were-read-beside-a-shard-that-they-had-not-heard.md) | `LateAnswerTest.oldImagesServeNoHalfTransactionWhoseCommitReachesTheOtherVoterLater` |
-| All nodes start on images from before the metadata shard moved to added nodes, which return later. | [`last9-1`](bugs/images-of-all-founders-served-beside-a-later-member.md) | `LostMemberTest.imagesOfStoreNodesStopWhenTheLaterCoordinatorsReturn` |
-| Images pass the metadata version of a later member, and add it before its return, restart without it, or are salvaged. | [`repairs10-1`](bugs/adding-a-lost-member-deleted-its-replicas.md) | `LostMemberTest.imagesThatAddTheMemberBeforeItsReturnStop`, `LostMemberTest.imagesThatPassedTheVersionOfTheMemberCanBeSalvaged` |
-| A node returns to its current directory beside former directories that resumed during an outage. | [`repairs10-3`](bugs/current-directory-followed-the-former-ones.md) | `IsolatedCopyTest.currentDirectoryThatReturnsBesideAFormerOneServesNoStaleRead` |
-| The metadata shard starts on images that lack only a schema change. | [No comparison of catalogs](bugs/images-lost-a-schema-change-unnoticed.md) | `LostMemberTest.imagesThatLackOnlyASchemaChangeStop` |
+None is known.
 
 ## Other issues
 
@@ -31,8 +24,6 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A replay meets a rejected row of a table that is being detached, one that a split has moved, or too many for its memory, or a rule that stops a table's writes. | [`tables7-3`](bugs/replay-stopped-on-a-rejected-row.md) | `RejectedFlushTest.rowThatAPromotedStandbyRejectsDuringADetachmentHoldsBackOnlyItsTable`. It shows only the detachment |
 | Deadlock probes outnumber the remembered visits. | [Seed 810001723](bugs/deadlock-probes-multiplied.md) | None has been written. That seed shows it |
 | Thousands of index lookups a second run on a hundred shards. | [Indexes](indexes.md#the-fan-out) | None: the simulator does not model CPU time, and on real processes the result depends on the machine |
-| Images of drained nodes pass the metadata version, and reach a current node that they know. | [`repairs10-4`](bugs/images-with-a-higher-version-stopped-the-current-nodes.md) | `LostMemberTest.imagesThatKnowOneCurrentNodeDoNotStopIt` |
-| A node that only old images have added runs beside the current disks. | [A false stop](bugs/node-added-by-images-stops-the-current-disks.md) | `LostMemberTest.nodeThatTheImagesHaveAddedDoesNotStopTheCurrentDisks` |
 | MongoDB returns to a state from before an attachment, a foreign write, a detachment or a split, or a former primary whose timeline the role cannot read starts again. | [Timelines](bugs/former-primary-without-wal-functions-was-used.md), [`transfer6-12`](bugs/state-before-an-attachment-stopped-every-collection.md) | `DeferredWritesTest.stateFromBeforeAnAttachmentStopsNoOtherCollection`, `ListedStandbyTest.formerPrimaryIsRefusedWithoutAReadableTimeline`. None for the other states, where the stop is the safe result |
 | MongoDB returns to a state from before a creation that stayed pending while MongoDB was reachable. | [`clients10-5`](bugs/pending-creation-prevented-a-replay.md) | `DeferredWritesTest.creationThatStaysPendingPreventsNoReplay` |
 | All nodes restart under load, or nodes are short of CPU, while thousands of callers retry. | Entries 5, 17, 22 | None: the simulator does not model CPU time, and on real processes the result depends on the machine. `OverloadGoodputTest` models slow participants, and passes |
@@ -48,7 +39,6 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A shard is split. | [Splits](splits.md#the-pause-on-real-processes) | None: the long pauses were measured on shared cores, and the simulator does not model CPU time |
 | Successive splits under 0.6.0 have filled a node's disk. | [`growth6-4`](bugs/successive-splits-filled-the-disks.md) | None: it needs that release and a mounted disk, and the simulator does not model compactions |
 | A row or document shard is split while a prepared transaction cannot learn its outcome. | [Attempts in doubt](bugs/attempt-in-doubt-prolonged-the-drains.md) | `SplitFaultTest.attemptInDoubtPausesNoOtherKeyForLong` |
-| A shard is split while a member has been down since a power loss of all nodes. | [Uncompared children](bugs/child-of-a-split-counted-as-uncompared.md) | `SplitFaultTest.splitRefusesNoTransactionWhileAMemberIsDownSinceAPowerLoss` |
 | A backup is taken while an import is being published, or before `cluster finalize` an import is aborted just before that. | [`operator8-4`](bugs/aborted-import-left-its-expiry-policy.md) | `ImportPhaseTest.backupBeforeThePublicationHasNoPolicyOfTheExport`. It shows only the backup: the command has no pause before its publication |
 | A unique index or foreign key is added while the nodes are short of CPU. | [Independent check](independent-check.md#the-built-in-stores) | None: the check [no longer starts again](bugs/constraint-check-started-again.md), and the simulator does not model CPU time |
 | Before `cluster finalize`, a column is renamed between the addition of a unique index on it and a resend of that request. | [`repairs8-4`](bugs/renamed-index-was-reported-as-undone.md) | `InterruptedConstraintCheckTest.resentAdditionRecognizesItsIndexAfterARenameBeforeTheFinalization` |

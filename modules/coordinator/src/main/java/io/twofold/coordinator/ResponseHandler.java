@@ -3,7 +3,6 @@ package io.twofold.coordinator;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.coordinator.admission.CreditWindow;
-import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
@@ -101,9 +100,7 @@ final class ResponseHandler implements MessageHandler {
     Message decision =
         coordinator.commitDelivery.findCommit(inquiry.attempt(), inquiry.participant());
     if (decision == null) {
-      if (mayHaveLostCommit(inquiry)) {
-        return;
-      }
+
       // R3: an attempt that has ended without a commit record is aborted.
       presumedAbortCounter.increment();
       decision = new ParticipantRequest.Abort(inquiry.attempt(), term);
@@ -112,15 +109,5 @@ final class ResponseHandler implements MessageHandler {
       return;
     }
     loop.send(senderNodeId, Endpoint.PARTICIPANT.getAddress(inquiry.participant()), decision);
-  }
-
-  /**
-   * Returns whether this shard may have resumed without a commit record that another voter of the
-   * attempt has applied.
-   */
-  private boolean mayHaveLostCommit(ParticipantResponse.Inquire inquiry) {
-    return inquiry.term() < store.findResumedTerm()
-        && !store.isComparedWithAllShards()
-        && !inquiry.otherVoters().stream().map(ShardId::code).allMatch(store::isComparedWithShard);
   }
 }

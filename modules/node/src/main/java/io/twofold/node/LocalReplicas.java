@@ -172,14 +172,8 @@ final class LocalReplicas implements Topology.Listener {
     onMetadata(topology.getMetadata(), topology.isMetadataCurrent());
   }
 
-  /**
-   * Returns whether no replica is missing, probing, below its floor or without a leader. In a
-   * salvaged cluster no replica recovers, and an operator has accepted what they lack.
-   */
-  boolean areAllRecovered() {
-    return topology.getEpoch().isSalvaged()
-        || (topology.isMetadataCurrent()
-            && agents.values().stream().allMatch(ReplicaAgent::isRecovered));
+  void onRestartEpochAdopted() {
+    agents.values().forEach(ReplicaAgent::onRestartEpochAdopted);
   }
 
   List<ShardId> listShards() {
@@ -259,7 +253,7 @@ final class LocalReplicas implements Topology.Listener {
                 loop,
                 () -> listInitialVoters(shard, placedIds),
                 hasCheckpoint -> topology.getBootstrap().mayFound(shard, hasCheckpoint),
-                topology.getBootstrap().createRollbackCheck(shard, loop),
+                topology.getBootstrap().createRollbackCheck(shard),
                 services.apply(shard, loop),
                 agent::attach);
             host.setSuspended(shard, suspendsShard);

@@ -404,23 +404,9 @@ public final class Node implements AutoCloseable {
         || topology.getMetadata().listRemovedNodeIds().contains(nodeId);
   }
 
-  /** Returns the voters of each shard that this node shares with others, unless it is salvaged. */
-  List<List<Integer>> listVoterSets() {
-    return topology.getMetadata().placement().values().stream()
-        .map(placement -> placement.replicas())
-        .filter(voters -> voters.size() > 1 && voters.contains(firstLoop.nodeId()))
-        .filter(_ -> !topology.getEpoch().isSalvaged())
-        .toList();
-  }
-
   /** See {@link io.twofold.topology.identity.ReplicaBootstrap#setCopyCheck}. */
   void setCopyCheck(Supplier<@Nullable String> check) {
     topology.getBootstrap().setCopyCheck(check);
-  }
-
-  /** See {@link LocalReplicas#areAllRecovered}. Called on the first loop. */
-  boolean areReplicasRecovered() {
-    return replicas.areAllRecovered();
   }
 
   public ClusterService cluster() {
@@ -538,7 +524,7 @@ public final class Node implements AutoCloseable {
             ? archive.getStartupCheck().guardService(unguarded)
             : unguarded;
     return shard.role() == Role.METADATA
-        ? all
+        ? topology.guardMetadataService(all)
         : store -> {
           if (topology.getEpoch().isSalvaged()) {
             recovery.startSalvagedShard(store, splitter.guardService(all));

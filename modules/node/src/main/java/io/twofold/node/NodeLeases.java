@@ -13,7 +13,6 @@ import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -87,9 +86,6 @@ public final class NodeLeases implements NodeLease.Registry {
     }
     long startNanos = nanoClock.getAsLong();
     node.setCopyCheck(() -> findCopySuspicion(startNanos));
-    for (NodeLease lease : leases) {
-      lease.setVoterHolders(() -> node.listVoterSets().stream().map(this::mapHolders).toList());
-    }
     Executor worker = runtime.createWorker("node-lease", leases.size());
     loop.execute(
         () -> {
@@ -105,11 +101,6 @@ public final class NodeLeases implements NodeLease.Registry {
   }
 
   private @Nullable String findCopySuspicion(long startNanos) {
-    if (leases.stream().anyMatch(NodeLease::isSuperseded)) {
-      return ("the node has moved from this data directory, which must catch up from a current majority."
-              + " If it has moved back with all of its data, create the file %s in it")
-          .formatted(NodeLease.ACCEPT_MOVE_FILE_NAME);
-    }
     boolean isAwaitingFirstPoll =
         nanoClock.getAsLong() - startNanos < NodeLease.FIRST_POLL_TIMEOUT.toNanos();
     return leases.stream()
@@ -123,15 +114,6 @@ public final class NodeLeases implements NodeLease.Registry {
     loop.execute(
         () -> runtime.getPeerIdentities().keySet().stream().sorted().forEach(this::requestHolder));
     return List.copyOf(peerHolders.values());
-  }
-
-  private Map<Integer, String> mapHolders(List<Integer> nodeIds) {
-    Map<Integer, String> holders = new TreeMap<>();
-    for (int nodeId : nodeIds) {
-      holders.put(
-          nodeId, nodeId == runtime.nodeId() ? holder : peerHolders.getOrDefault(nodeId, ""));
-    }
-    return holders;
   }
 
   private void requestHolder(int nodeId) {
@@ -154,7 +136,7 @@ public final class NodeLeases implements NodeLease.Registry {
         .filter(nodeId -> !peerHolders.containsKey(nodeId))
         .sorted()
         .forEach(this::requestHolder);
-    lease.setReplicasRecovered(node.areReplicasRecovered());
+
     worker.execute(
         () -> {
           node.findFoundingId().ifPresent(id -> pollLease(lease, id));

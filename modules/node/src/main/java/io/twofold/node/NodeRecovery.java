@@ -9,6 +9,7 @@ import io.twofold.replication.ReplicaContents;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.external.FenceAccess;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.MetadataService;
 import io.twofold.topology.recovery.RecoverableReplicas;
@@ -30,6 +31,11 @@ record NodeRecovery(
   @Override
   public void setSuspended(boolean isSuspended) {
     replicas.setSuspended(isSuspended);
+  }
+
+  @Override
+  public void onRestartEpochAdopted() {
+    replicas.onRestartEpochAdopted();
   }
 
   @Override
@@ -102,7 +108,18 @@ record NodeRecovery(
       stateVersion = metadata.version();
       catalogVersion = metadata.catalog().version();
     }
+    byte[] dependencies =
+        new ByteWriter()
+            .writeRaw(contents.values().getFirst())
+            .writeRaw(contents.leaderDependencies())
+            .toByteArray();
     return new ReplicaReport(
-        shard, nodeId, contents.log(), contents.values().getFirst(), stateVersion, catalogVersion);
+        shard,
+        nodeId,
+        contents.log(),
+        dependencies,
+        stateVersion,
+        catalogVersion,
+        contents.committed());
   }
 }

@@ -9,11 +9,9 @@ import io.twofold.document.store.DocumentFormat;
 import io.twofold.model.ShardId;
 import io.twofold.node.leadership.LeadershipPolicy;
 import io.twofold.raft.KnownPlacement;
-import io.twofold.raft.LogPosition;
 import io.twofold.raft.RaftGroup;
 import io.twofold.raft.RaftStatus;
 import io.twofold.replication.ReplicaHost;
-import io.twofold.replication.ShardRouter;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
@@ -65,7 +63,6 @@ final class ReplicaAgent {
   private long archivePolls;
   private long fullQuorumPolls;
   private boolean reportingMove;
-  private volatile boolean isRecovered;
 
   ReplicaAgent(
       ShardId shard,
@@ -89,9 +86,13 @@ final class ReplicaAgent {
     timer = loop.scheduleRepeating(LeadershipPolicy.POLL_INTERVAL_MS, this::poll);
   }
 
-  /** Returns whether the replica could vote and knew a leader at its last poll. Thread-safe. */
-  boolean isRecovered() {
-    return isRecovered;
+  void onRestartEpochAdopted() {
+    loop.execute(
+        () -> {
+          if (raft != null) {
+            raft.onEpochAdopted();
+          }
+        });
   }
 
   void stop() {
@@ -152,14 +153,8 @@ final class ReplicaAgent {
     }
     RaftStatus status = getRaft().getStatus();
     boolean leads = status.leaderNodeId() == loop.nodeId();
-    if (leads && status.isOnlyVoter() && placement.move() == null) {
-      topology
-          .getBootstrap()
-          .checkLeaderPosition(shard, new LogPosition(status.term(), status.commitIndex()));
-    }
     String warning = leads ? describeLaggingVoters(status) : describeStall(status);
     topology.getHealth().setWarning(shard, warning == null ? findNodeWarning() : warning);
-    isRecovered = status.stallReason() == null && status.leaderNodeId() != ShardRouter.NO_LEADER;
     fullQuorumPolls = leads && needsFullNode(status) ? fullQuorumPolls + 1 : 0;
     topology.getHealth().setNeedsFullNode(shard, fullQuorumPolls > MAX_FULL_QUORUM_POLLS);
     requireNonNull(policy).poll(status, placement.move() != null);

@@ -1,14 +1,24 @@
 package io.twofold.raft;
 
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.raft.RaftMessage.Freeze;
 import io.twofold.raft.RaftMessage.Probe;
 import io.twofold.raft.RaftMessage.ProbeReply;
+import io.twofold.raft.RaftMessage.Progress;
+import io.twofold.raft.ReplicaStatus.Active;
+import io.twofold.raft.ReplicaStatus.AwaitingEpoch;
+import io.twofold.raft.ReplicaStatus.CatchingUp;
+import io.twofold.raft.ReplicaStatus.Closed;
+import io.twofold.raft.ReplicaStatus.CommittingEpoch;
+import io.twofold.raft.ReplicaStatus.Probing;
+import io.twofold.raft.ReplicaStatus.Stopped;
 import io.twofold.raft.log.LogEntry;
 import io.twofold.runtime.Feature;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  * probe has the voters accept a higher incarnation, and a replica whose incarnation they refuse
  * probes after all (R22).
  *
- * <p>Voters that are all outdated confirm each other, so a probe also awaits the {@link
- * RollbackCheck}.
+ * <p>Voters that are all outdated confirm each other. So if the answers prove nothing, all voters
+ * freeze, and resume only once a restart epoch names their start (R301, R302).
  *
  * <p>A majority of empty replicas sets no floor unless the group is new: it is lost (R21).
  *
@@ -37,31 +47,37 @@ final class DiskRecovery {
   private static final int INCARNATIONS_PER_MS_LOG2 = 20;
   private static final long MAX_INCARNATION_STEP = 1L << 32;
 
-  private enum Phase {
-    PROBING,
-    BELOW_FLOOR,
-    RECOVERED
-  }
-
   private final ReplicaState state;
   private final Runnable resetRole;
   private final ProbeAnswers answers;
-  private final Map<Integer, Long> answerTicksByNodeId = new TreeMap<>();
+  private final RollbackCheck rollbackCheck;
+  private final Supplier<Inheritance> inheritance;
   private final Set<Integer> contactNodeIds = new TreeSet<>();
-  private Phase phase;
+  private ReplicaStatus status = new Probing();
   private long nonce;
-  private LogPosition floor = LogPosition.ORIGIN;
+
   private long tickCount;
   private boolean isAwaitingRollbackCheck;
 
-  DiskRecovery(ReplicaState state, Runnable resetRole) {
+  /** Whether a peer has lacked proof, so that the group does not count as new any more. */
+  private boolean hasBeenFrozen;
+
+  private boolean isFirstCandidate;
+
+  DiskRecovery(ReplicaState state, Supplier<Inheritance> inheritance, Runnable resetRole) {
     this.state = state;
+    this.rollbackCheck = state.getRollbackCheck();
+    this.inheritance = inheritance;
     this.resetRole = resetRole;
     this.answers = new ProbeAnswers(state);
     state.recordIfOutdated();
     state.reportOpened(answers.findOtherVoters().isEmpty());
-    this.phase = trySalvage() || isProbeWaived() ? Phase.RECOVERED : Phase.PROBING;
-    if (isProbing()) {
+    if (trySalvage()) {
+      setStatus(new Active(false));
+    } else if (isProbeWaived()) {
+      setStatus(new Active(true));
+    } else {
+      setStatus(new Probing());
       proposeIncarnation();
     }
   }
@@ -93,7 +109,19 @@ final class DiskRecovery {
         && !state.isCheckpointLost()
         && state.isIncarnationRecovered()
         && state.isCommittedVoter()
-        && findRollbackWaitReason() == null;
+        && state.getTermGaps().isEmpty()
+        && !isSyncMarkerRefuted()
+        && state.findRollbackWaitReason(answers.findOtherVoters().isEmpty()) == null;
+  }
+
+  private boolean isSyncMarkerRefuted() {
+    return rollbackCheck.refutesSyncMarker() || hasMissedEpoch();
+  }
+
+  /** Returns whether the group has resumed in an epoch without this replica (R305). */
+  private boolean hasMissedEpoch() {
+    EpochCut cut = rollbackCheck.findLatestCut();
+    return cut != null && state.getTerm() <= cut.term();
   }
 
   void start() {
@@ -106,31 +134,99 @@ final class DiskRecovery {
     }
   }
 
+  ReplicaStatus getStatus() {
+    return status;
+  }
+
   boolean isProbing() {
-    return phase == Phase.PROBING;
+    return status instanceof Probing || status instanceof AwaitingEpoch;
+  }
+
+  /** Returns whether the replica handles appends, snapshots and requests for votes. */
+  boolean permitsFollowing() {
+    return findFloor() != null;
+  }
+
+  /** Ends all but the answers to probes, until the node restarts. */
+  void stop(String cause) {
+    if (!(status instanceof Closed)) {
+      state.logWarning(cause);
+      setStatus(new Stopped(cause, isRecovered()));
+    }
+  }
+
+  void close() {
+    setStatus(new Closed());
+  }
+
+  private void setStatus(ReplicaStatus next) {
+    status = next;
+    rollbackCheck.onStatusChanged(next);
+  }
+
+  private boolean isRecovering() {
+    return isProbing() || status instanceof CatchingUp || status instanceof CommittingEpoch;
+  }
+
+  private boolean isRecovered() {
+    return status instanceof Active || (status instanceof Stopped stopped && stopped.wasActive());
   }
 
   /** Returns whether the replica may vote for a log that ends at {@code last}, its own included. */
   boolean permitsVoteFor(LogPosition last) {
-    return !isProbing() && last.reaches(floor);
+    LogPosition floor = findFloor();
+    return floor != null && last.reaches(floor);
+  }
+
+  private @Nullable LogPosition findFloor() {
+    return switch (status) {
+      case Active _ -> LogPosition.ORIGIN;
+      case CatchingUp catchingUp -> catchingUp.floor();
+      case CommittingEpoch committing -> committing.floor();
+      case Probing _, AwaitingEpoch _, Stopped _, Closed _ -> null;
+    };
+  }
+
+  /** Returns, once, whether this replica should begin the first election of a resumed group. */
+  boolean takeFirstCandidacy() {
+    boolean wasFirstCandidate = isFirstCandidate;
+    isFirstCandidate = false;
+    return wasFirstCandidate;
   }
 
   /** Notes the sender of a message, which may know voters that an old disk does not name. */
   void onContact(int nodeId) {
-    if (phase != Phase.RECOVERED) {
+    if (isRecovering()) {
       contactNodeIds.add(nodeId);
     }
   }
 
+  /** Follows the epochs and the start history of the node. */
+  void reviewStatus() {
+    boolean isRefuted =
+        switch (status) {
+          case Active active -> active.isProbeWaived() ? isSyncMarkerRefuted() : hasMissedEpoch();
+          case CatchingUp _ -> hasMissedEpoch();
+          default -> false;
+        };
+    if (isRefuted) {
+      state.logWarning("the shard or the node has run on other disks; recovering from peers");
+      resumeProbing();
+    } else if (status instanceof CommittingEpoch committing && isStartNamed()) {
+      resumeInEpoch(committing.floor());
+    } else if (isRecovering()
+        // An only voter gets no reply, and learns that its group is new from the metadata (R21).
+        && (isAwaitingRollbackCheck || (state.isEmpty() && answers.findOtherVoters().isEmpty()))) {
+      evaluateAnswers();
+    }
+  }
+
   void onTick() {
-    if (phase == Phase.RECOVERED) {
+    reviewStatus();
+    if (!isRecovering()) {
       return;
     }
     tickCount++;
-    // An only voter gets no reply, and learns that its group is new from the metadata (R21).
-    if (isAwaitingRollbackCheck || (state.isEmpty() && answers.findOtherVoters().isEmpty())) {
-      evaluateAnswers();
-    }
     checkFloor();
     sendProbes(tickCount % state.timing.electionTicks() == 0);
     String stallReason = getStallReason();
@@ -141,11 +237,9 @@ final class DiskRecovery {
 
   /** Counts an answer only if its sender's incarnations, {@code reported}, equal the known ones. */
   void onProbeReply(int senderNodeId, ProbeReply reply, Incarnations reported) {
-    if (phase != Phase.RECOVERED
-        && reply.nonce() == nonce
-        && reported.equals(state.getIncarnations())) {
+    if (isRecovering() && reply.nonce() == nonce && reported.equals(state.getIncarnations())) {
       answers.put(senderNodeId, reply);
-      answerTicksByNodeId.put(senderNodeId, tickCount);
+
       evaluateAnswers();
     }
   }
@@ -153,15 +247,34 @@ final class DiskRecovery {
   /** Discards all answers (R37), and probes again if this node has had a later incarnation. */
   void onIncarnationsRaised(List<Integer> nodeIds) {
     answers.clear();
-    if (nodeIds.contains(state.nodeId)) {
+    if (nodeIds.contains(state.nodeId) && !(status instanceof Stopped)) {
+      if (!isProbing()) {
+        state.logWarning(
+            "a peer knows a later start of this replica, as on a copy of its data; recovering from peers");
+        state.counters.supersededStarts().increment();
+      }
       resumeProbing();
+    } else if (status instanceof CommittingEpoch) {
+      resumeProbing();
+    } else if (status instanceof AwaitingEpoch) {
+      setStatus(new Probing());
     }
     sendProbes(false);
   }
 
+  /** Handles a {@link Freeze} that was sent under the incarnations that this replica knows. */
+  void onFreeze() {
+    hasBeenFrozen = true;
+    if (status instanceof Active || status instanceof CatchingUp) {
+      state.logInfo("probing, because most voters cannot show that they have lost nothing");
+      resumeProbing();
+      sendProbes(false);
+    }
+  }
+
   /** Ends the recovery if the log has reached the floor. */
   void checkFloor() {
-    if (phase == Phase.BELOW_FLOOR && state.getLastPosition().reaches(floor)) {
+    if (status instanceof CatchingUp(LogPosition floor) && state.getLastPosition().reaches(floor)) {
       finish();
     }
   }
@@ -177,22 +290,33 @@ final class DiskRecovery {
         state.getLastPosition(),
         state.getCommitIndex(),
         state.getVotersToProbe(),
-        phase == Phase.RECOVERED ? List.of() : answers.findNewestVoters(),
+        isRecovered() ? List.of() : answers.findNewestVoters(),
         state.isEmpty(),
         state.listVoterSets(),
-        reportsDiscardedLog ? state.getDiscardedPosition() : null);
+        reportsDiscardedLog ? state.getDiscardedPosition() : null,
+        isRecovering() && areEpochsEnabled() ? describeProgress() : null);
+  }
+
+  private Progress describeProgress() {
+    if (status instanceof CatchingUp(LogPosition floor)) {
+      return new Progress(floor);
+    }
+    return new Progress(isNewGroup() ? LogPosition.ORIGIN : null);
   }
 
   @Nullable String getStallReason() {
-    if (phase != Phase.RECOVERED && answers.isGroupLost()) {
+    if (isRecovering() && answers.isGroupLost()) {
       return "the shard is lost: the replicas on nodes %s are empty"
           .formatted(answers.findEmptyVoters());
     }
-    return switch (phase) {
-      case PROBING -> describeProbing();
-      case BELOW_FLOOR ->
+    return switch (status) {
+      case Probing _ -> describeProbing();
+      case AwaitingEpoch _, CommittingEpoch _ ->
+          "waiting for the metadata shard to begin a restart epoch";
+      case CatchingUp(LogPosition floor) ->
           "catching up from %s to %s before it can lead".formatted(state.getLastPosition(), floor);
-      case RECOVERED -> null;
+      case Stopped stopped -> stopped.cause();
+      case Active _, Closed _ -> null;
     };
   }
 
@@ -200,53 +324,72 @@ final class DiskRecovery {
     if (hasNoSource()) {
       return "unable to start: the checkpoint is lost and the shard has no other replica";
     }
-    String rollbackWaitReason =
-        answers.findSilentVoters().isEmpty() ? findRollbackWaitReason() : null;
-    return rollbackWaitReason != null
-        ? rollbackWaitReason
-        : "waiting for nodes %s to confirm that this disk has lost nothing"
-            .formatted(answers.findSilentVoters());
-  }
-
-  private @Nullable String findRollbackWaitReason() {
-    String reason = state.findRollbackWaitReason(answers.findOtherVoters().isEmpty());
-    if (reason == null && isProbing() && lacksProof()) {
-      LogPosition newest = LogPosition.max(answers.findFloor(), state.getLastPosition());
-      reason = state.findFloorWaitReason(newest, hasRecentMajority());
+    if (!answers.findSilentVoters().isEmpty()) {
+      return "waiting for nodes %s to confirm that this disk has lost nothing"
+          .formatted(answers.findSilentVoters());
     }
-    return reason != null || state.isCommittedVoter() ? reason : state.findJoinWaitReason();
+    String reason = findWaitReason(lacksProof());
+    return reason != null ? reason : "waiting for a majority of the shard to recover";
   }
 
-  /** Returns whether this replica and the voters that still answer its probes are a majority. */
-  private boolean hasRecentMajority() {
-    Set<Integer> otherVoters = answers.findOtherVoters();
-    long recentCount =
-        otherVoters.stream()
-            .map(answerTicksByNodeId::get)
-            .filter(tick -> tick != null && tickCount - tick <= state.timing.unreachableTicks())
-            .count();
-    return 2 * (recentCount + 1) > otherVoters.size() + 1;
+  private @Nullable String findWaitReason(boolean lacksProof) {
+    String reason = state.findRollbackWaitReason(answers.findOtherVoters().isEmpty());
+    if (reason == null && !state.getTermGaps().isEmpty()) {
+      reason =
+          "waiting for every member to confirm that the shard has lost nothing under release 0.7.0";
+    }
+    if (reason == null && lacksProof && !isStartNamed()) {
+      reason = findResumeWaitReason();
+    }
+    return reason != null || state.isCommittedVoter() ? reason : rollbackCheck.findJoinWaitReason();
+  }
+
+  private @Nullable String findResumeWaitReason() {
+    LogPosition floor = LogPosition.max(answers.findFloor(), state.getLastPosition());
+    String reason = rollbackCheck.findResumeWaitReason(floor, !areEpochsEnabled());
+    if (reason != null || !areEpochsEnabled()) {
+      return reason;
+    }
+    LogPosition newest = answers.findNewestPosition();
+    // Their checkpoints may return, with commits that a cut would have given up.
+    if (!newest.reaches(floor) && answers.isMajorityDamaged()) {
+      return "catching up from %s to %s before it can lead"
+          .formatted(state.getLastPosition(), floor);
+    }
+    // The inherited state counts as committed, and would arrive beyond the cut.
+    return newest.index() == 0 && inheritance.get() != Inheritance.NONE
+        ? "waiting for the state of the shard from which it is split"
+        : null;
+  }
+
+  private boolean areEpochsEnabled() {
+    return Feature.RESTART_EPOCHS.isEnabledAt(state.loop.getClusterVersion());
+  }
+
+  /** An undecided child has no entry and no vote to lose, however often it has started. */
+  private boolean isNewGroup() {
+    return (state.isEmpty() || inheritance.get() == Inheritance.UNDECIDED)
+        && !hasBeenFrozen
+        && state.mayGroupBeNew()
+        && rollbackCheck.findLatestCut() == null;
   }
 
   /** Returns whether the voters that have answered may all lack a commit of this group. */
   private boolean lacksProof() {
-    return !(state.isEmpty() && state.mayGroupBeNew())
-        && !answers.findOtherVoters().isEmpty()
-        && !answers.hasRecoveredQuorum();
+    return !isNewGroup()
+        && !isProvenOnlyVoter()
+        && !answers.hasProof(status instanceof CatchingUp(LogPosition floor) ? floor : null);
   }
 
-  /** Skips terms if the group resumes while members that could contradict it are silent. */
-  private long chooseTerm(LogPosition newest) {
-    long term = answers.findHighestTerm();
-    long minTerm = newest.term() + TermGaps.MIN_SKIPPED_TERM_COUNT;
-    boolean skipsTerms =
-        term < minTerm
-            && lacksProof()
-            && !state.getRollbackCheck().collectEvidence().coversAllMembers();
-    // The lost entries may follow skipped terms too, so the count is random.
-    return skipsTerms
-        ? minTerm + state.loop.random().nextInt(TermGaps.MIN_SKIPPED_TERM_COUNT)
-        : term;
+  private boolean isProvenOnlyVoter() {
+    return answers.findOtherVoters().isEmpty()
+        && state.log.isProvenIntact()
+        && !isSyncMarkerRefuted();
+  }
+
+  private boolean isStartNamed() {
+    EpochCut cut = rollbackCheck.findLatestCut();
+    return cut != null && cut.startId() == state.getIncarnations().computeDigest();
   }
 
   /**
@@ -265,19 +408,14 @@ final class DiskRecovery {
   }
 
   private void resumeProbing() {
-    if (!isProbing()) {
-      state.logWarning(
-          "a peer knows a later start of this replica, as on a copy of its data; recovering from peers");
-      state.counters.supersededStarts().increment();
-    }
-    phase = Phase.PROBING;
+    setStatus(new Probing());
     proposeIncarnation();
 
     resetRole.run();
   }
 
   private void sendProbes(boolean repeatAnswered) {
-    if (phase == Phase.RECOVERED) {
+    if (!isRecovering()) {
       return;
     }
     Set<Integer> targets = answers.findOtherVoters();
@@ -291,29 +429,119 @@ final class DiskRecovery {
 
   private void evaluateAnswers() {
     isAwaitingRollbackCheck = false;
-    if (hasNoSource() || !answers.areSufficient() || answers.isGroupLost()) {
+    if (status instanceof CommittingEpoch
+        || hasNoSource()
+        || !answers.areSufficient()
+        || answers.isGroupLost()) {
       return;
     }
-    if (isProbing() && findRollbackWaitReason() != null) {
-      isAwaitingRollbackCheck = true;
-      return;
+    if (status instanceof CatchingUp(LogPosition floor)) {
+      reviseFloor(floor);
+    } else if (tryResolveTermGaps()) {
+      endProbeIfPermitted();
     }
-    setFloor(answers.findFloor());
   }
 
-  private void setFloor(LogPosition position) {
-    if (isProbing()) {
-      state.saveVote(
-          chooseTerm(LogPosition.max(position, state.getLastPosition())), HardState.VOTE_FORFEITED);
-      phase = Phase.BELOW_FLOOR;
+  /** A lower floor gives up entries, which needs proof or an epoch like any other loss. */
+  private void reviseFloor(LogPosition floor) {
+    if (!areEpochsEnabled() || !lacksProof()) {
+      setFloor(answers.findFloor());
+    } else if (!answers.findNewestPosition().reaches(floor) && !isStartNamed()) {
+      resumeProbing();
     }
-    floor = position;
+  }
+
+  /** Returns false if the replica has stopped, because release 0.7.0 resumed without a commit. */
+  private boolean tryResolveTermGaps() {
+    TermGaps gaps = state.getTermGaps();
+    List<LogPosition> positions =
+        gaps.isEmpty() || gaps.lostPosition() != null
+            ? null
+            : rollbackCheck.listAllRecordedPositions();
+    if (positions != null) {
+      state.saveTermGaps(gaps.resolveGaps(positions));
+    }
+    LogPosition lost = state.getTermGaps().lostPosition();
+    if (lost != null) {
+      stop(
+          "stopped: the shard resumed on older copies of its replicas, which lack the committed "
+              + lost);
+    }
+    return lost == null;
+  }
+
+  private void endProbeIfPermitted() {
+    boolean lacksProof = lacksProof();
+    if (lacksProof) {
+      rollbackCheck.onLogsCompared(answers.listLogEnds());
+    }
+    if (findWaitReason(lacksProof) != null) {
+      keepProbing();
+    } else if (isStartNamed()) {
+      isFirstCandidate = answers.isFirstCandidate();
+      resumeInEpoch(answers.findFloor());
+    } else if (lacksProof && areEpochsEnabled()) {
+      requestEpoch();
+    } else {
+      state.saveVote(answers.findHighestTerm(), HardState.VOTE_FORFEITED);
+      setFloor(answers.findFloor());
+    }
+  }
+
+  private void keepProbing() {
+    isAwaitingRollbackCheck = true;
+    if (status instanceof AwaitingEpoch) {
+      setStatus(new Probing());
+    }
+  }
+
+  /** The cut bounds the group's commits only if no voter can add one (R302). */
+  private void requestEpoch() {
+    List<Integer> voters = answers.listAnsweredVoters();
+    List<Integer> unfrozenIds = answers.findUnfrozenVoters();
+    if (!voters.contains(state.nodeId)) {
+      keepProbing();
+      return;
+    }
+    if (!unfrozenIds.isEmpty()) {
+      unfrozenIds.forEach(nodeId -> state.send(nodeId, new Freeze()));
+      keepProbing();
+      return;
+    }
+    EpochCut cut =
+        new EpochCut(
+            state.getIncarnations().computeDigest(),
+            answers.findNewestPosition(),
+            answers.findHighestTerm());
+    if (rollbackCheck.storesEpochs()) {
+      isFirstCandidate = answers.isFirstCandidate();
+      state.saveVote(cut.term(), HardState.VOTE_FORFEITED);
+      setStatus(new CommittingEpoch(cut, answers.findFloor()));
+    } else {
+      isAwaitingRollbackCheck = true;
+      setStatus(new AwaitingEpoch(cut, voters.size()));
+    }
+  }
+
+  /** A term above the cut's shows that the replica has not missed the epoch. */
+  private void resumeInEpoch(LogPosition floor) {
+    long term = Math.max(requireNonNull(rollbackCheck.findLatestCut()).term() + 1, state.getTerm());
+    if (isProbing()) {
+      state.saveVote(Math.max(term, answers.findHighestTerm()), HardState.VOTE_FORFEITED);
+    } else if (term > state.getTerm()) {
+      state.saveVote(term, HardState.NO_VOTE);
+      resetRole.run();
+    }
+    setFloor(floor);
+  }
+
+  private void setFloor(LogPosition floor) {
+    setStatus(new CatchingUp(floor));
     checkFloor();
   }
 
   private void finish() {
-    phase = Phase.RECOVERED;
-    floor = LogPosition.ORIGIN;
+    setStatus(new Active(false));
     answers.clear();
     contactNodeIds.clear();
 

@@ -60,8 +60,9 @@ final class Incarnations {
     return numbersByNode.getOrDefault(nodeId, NONE);
   }
 
-  long getHighest() {
-    return numbersByNode.values().stream().reduce(NONE, Math::max);
+  /** Returns a value that differs between any two sets of numbers, which are random. */
+  long computeDigest() {
+    return numbersByNode.values().stream().reduce(0L, (digest, number) -> 31 * digest + number);
   }
 
   /** Returns the nodes whose numbers are higher here than in {@code other}. */

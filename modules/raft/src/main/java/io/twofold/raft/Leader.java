@@ -227,7 +227,7 @@ final class Leader implements RaftRole {
     long index = Math.min(syncedIndex, peers.getQuorumMatchIndex(syncedIndex));
     if (index >= firstIndex) {
       state.advanceCommitIndex(index);
-      state.reportCommitIfOnlyVoter();
+
       applier.applyCommitted();
     }
   }

@@ -45,6 +45,11 @@ public record LogSummary(
         state.getTermGaps());
   }
 
+  /** Returns this summary for a disk that is known to have been replaced by another one. */
+  public LogSummary asMoved() {
+    return new LogSummary(term, last, isEmpty, true, voterSets, termGaps);
+  }
+
   public static LogSummary decode(ByteReader reader) {
     return new LogSummary(
         reader.readVarint(),

@@ -4,13 +4,8 @@ import io.twofold.raft.RaftMessage.DataMessage;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
 
-/**
- * A message as it is sent: followed by all incarnations that its sender knows (R37).
- *
- * @param gaps follow those unless they are empty. Release 0.6.0 ignores them.
- */
-record OutgoingMessage(
-    RaftMessage message, Incarnations incarnations, TermGaps gaps, Delivery delivery)
+/** A message as it is sent: followed by all incarnations that its sender knows (R37). */
+record OutgoingMessage(RaftMessage message, Incarnations incarnations, Delivery delivery)
     implements Message {
   enum Delivery {
     /** Overtakes queued data. */
@@ -28,9 +23,6 @@ record OutgoingMessage(
       message.encode(writer);
     }
     incarnations.encode(writer);
-    if (!gaps.isEmpty()) {
-      gaps.encode(writer);
-    }
   }
 
   @Override

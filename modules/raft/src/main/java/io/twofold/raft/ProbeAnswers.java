@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,15 +41,94 @@ final class ProbeAnswers {
     return findSilentVoters().isEmpty() || hasRecoveredQuorum();
   }
 
-  boolean hasRecoveredQuorum() {
-    ProbeReply newest = findNewestAnswer();
-    List<List<Integer>> voterSets = newest == null ? state.listVoterSets() : newest.voterSets();
-    return voterSets.stream().noneMatch(this::hasUnprovenMajority);
+  /**
+   * Returns whether the answers show every commit (R302). The floor stands in for expelled voters,
+   * and the newest log for those whose floor it reaches.
+   *
+   * @param ownFloor null unless this replica is catching up
+   */
+  boolean hasProof(@Nullable LogPosition ownFloor) {
+    LogPosition newest = findNewestPosition();
+    return intersectsEveryQuorum(
+        nodeId -> {
+          LogPosition floor = nodeId == state.nodeId ? ownFloor : findReportedFloor(nodeId);
+          return isKnownToBeRecovered(nodeId)
+              || state.expulsion.nodeIds().contains(nodeId)
+              || (floor != null && newest.reaches(floor));
+        });
   }
 
-  private boolean hasUnprovenMajority(List<Integer> voters) {
-    return 2 * voters.stream().filter(nodeId -> !isKnownToBeRecovered(nodeId)).count()
-        > voters.size();
+  private @Nullable LogPosition findReportedFloor(int nodeId) {
+    ProbeReply answer = answers.get(nodeId);
+    return answer == null || answer.progress() == null ? null : answer.progress().floor();
+  }
+
+  /** Returns the probed nodes whose answers do not exclude that they commit. */
+  List<Integer> findUnfrozenVoters() {
+    return findOtherVoters().stream()
+        .filter(nodeId -> answers.containsKey(nodeId) && !answers.get(nodeId).isFrozen())
+        .toList();
+  }
+
+  /** Returns the voters of the newest log that have answered, with this one if it is among them. */
+  List<Integer> listAnsweredVoters() {
+    return listNewestVoterSets().stream()
+        .flatMap(List::stream)
+        .distinct()
+        .filter(nodeId -> nodeId == state.nodeId || hasAnswerFrom(nodeId))
+        .toList();
+  }
+
+  boolean isMajorityDamaged() {
+    List<Integer> voters = listAnsweredVoters();
+    return 2 * voters.stream().filter(this::isDamaged).count() > voters.size();
+  }
+
+  private boolean isDamaged(int nodeId) {
+    ProbeReply answer = answers.get(nodeId);
+    return answer == null
+        ? state.isEmpty() || state.isCheckpointLost()
+        : answer.isEmpty() || answer.discarded() != null;
+  }
+
+  List<LogPosition> listLogEnds() {
+    return listAnsweredVoters().stream()
+        .map(answers::get)
+        .map(answer -> answer == null ? state.getLastPosition() : answer.last())
+        .toList();
+  }
+
+  /** Returns the end of the newest log, which may be this one. */
+  LogPosition findNewestPosition() {
+    ProbeReply newest = findNewestAnswer();
+    return newest == null ? state.getLastPosition() : newest.last();
+  }
+
+  /** Returns whether this replica has the newest log, and no preferred voter has it too. */
+  boolean isFirstCandidate() {
+    LogPosition newest = findNewestPosition();
+    return state.getLastPosition().reaches(newest)
+        && state.listSuccessors(ReplicaState.NO_NODE).stream()
+            .takeWhile(nodeId -> nodeId != state.nodeId)
+            .map(answers::get)
+            .noneMatch(answer -> answer != null && answer.last().reaches(newest));
+  }
+
+  private List<List<Integer>> listNewestVoterSets() {
+    ProbeReply newest = findNewestAnswer();
+    return newest == null ? state.listVoterSets() : newest.voterSets();
+  }
+
+  private boolean hasRecoveredQuorum() {
+    return intersectsEveryQuorum(this::isKnownToBeRecovered);
+  }
+
+  private boolean intersectsEveryQuorum(IntPredicate isProven) {
+    return listNewestVoterSets().stream()
+        .allMatch(
+            voters ->
+                2 * voters.stream().filter(nodeId -> !isProven.test(nodeId)).count()
+                    <= voters.size());
   }
 
   private boolean isKnownToBeRecovered(int nodeId) {

@@ -48,24 +48,6 @@ public interface RaftGroup {
    */
   void repairLog(long index, Runnable onRepaired);
 
-  /**
-   * Returns false while the group may have lost a commit that the shards on {@code nodeId} rest on.
-   * The state machine must exchange no message with that node meanwhile.
-   */
-  boolean mayServeNode(int nodeId);
-
-  /** Returns false while the group may have lost a commit that any other shard rests on. */
-  boolean isComparedWithAllShards();
-
-  /** Like {@link #isComparedWithAllShards}, for the shard with {@code shardCode}. */
-  boolean isComparedWithShard(int shardCode);
-
-  /**
-   * Returns the term in which the group last resumed without proof, or 0 once every member has been
-   * compared. It can have lost only entries of earlier terms.
-   */
-  long findResumedTerm();
-
   /** Describes the log, also after {@link #close}. */
   LogSummary describeLog();
 
@@ -97,6 +79,11 @@ public interface RaftGroup {
   void updatePlacement(KnownPlacement placement);
 
   RaftStatus getStatus();
+
+  ReplicaStatus getReplicaStatus();
+
+  /** Reads {@link RollbackCheck#findLatestCut} now, before a message of the new epoch arrives. */
+  void onEpochAdopted();
 
   /** Returns the highest known incarnation of a node's replica (R22), or 0. */
   long getIncarnation(int nodeId);

@@ -30,9 +30,11 @@ sealed interface RaftMessage extends Message {
     SNAPSHOT_CHUNK(SnapshotChunk::decode),
     SNAPSHOT_REPLY(SnapshotReply::decode),
     PROBE(reader -> new Probe(reader.readLong())),
-    PROBE_REPLY(reader -> ProbeReply.decode(reader, false)),
+    PROBE_REPLY(reader -> ProbeReply.decode(reader, false, false)),
     SUPERSEDED(_ -> new Superseded()),
-    DAMAGED_PROBE_REPLY(reader -> ProbeReply.decode(reader, true));
+    DAMAGED_PROBE_REPLY(reader -> ProbeReply.decode(reader, true, false)),
+    RECOVERING_PROBE_REPLY(reader -> ProbeReply.decode(reader, false, true)),
+    FREEZE(_ -> new Freeze());
 
     private static final Kind[] VALUES = values();
 
@@ -271,6 +273,26 @@ sealed interface RaftMessage extends Message {
     }
   }
 
+  /** Asks the receiver to probe, because the answers to the sender prove nothing (R302). */
+  record Freeze() implements RaftMessage {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeEnum(Kind.FREEZE);
+    }
+  }
+
+  /**
+   * How far the recovery of a replica has come.
+   *
+   * @param floor bounds all that it has acknowledged before its start. If null, the replica is
+   *     frozen: it commits nothing until a recovered majority or an epoch lets it resume.
+   */
+  record Progress(@Nullable LogPosition floor) {
+    static Progress decode(ByteReader reader) {
+      return new Progress(reader.readOptional(LogPosition::decode));
+    }
+  }
+
   /**
    * A replica's state after it has discarded the prober's earlier votes and acknowledgements. The
    * incarnations that follow it are durable.
@@ -281,6 +303,7 @@ sealed interface RaftMessage extends Message {
    * @param isEmpty whether the sender's disk has never reached a floor
    * @param voterSets see {@link ReplicaState#listVoterSets}
    * @param discarded the end of a log that the sender has lost and not regained, or null
+   * @param progress null unless the sender is recovering, and restart epochs are enabled
    */
   record ProbeReply(
       long nonce,
@@ -291,9 +314,10 @@ sealed interface RaftMessage extends Message {
       List<Integer> probedVoters,
       boolean isEmpty,
       List<List<Integer>> voterSets,
-      @Nullable LogPosition discarded)
+      @Nullable LogPosition discarded,
+      @Nullable Progress progress)
       implements RaftMessage {
-    static ProbeReply decode(ByteReader reader, boolean hasDiscarded) {
+    static ProbeReply decode(ByteReader reader, boolean hasDiscarded, boolean hasProgress) {
       return new ProbeReply(
           reader.readLong(),
           reader.readVarint(),
@@ -303,7 +327,12 @@ sealed interface RaftMessage extends Message {
           Configuration.decodeNodeIds(reader),
           reader.readBoolean(),
           reader.readList(Configuration::decodeNodeIds),
-          hasDiscarded ? LogPosition.decode(reader) : null);
+          hasDiscarded || (hasProgress && reader.readBoolean()) ? LogPosition.decode(reader) : null,
+          hasProgress ? Progress.decode(reader) : null);
+    }
+
+    boolean isFrozen() {
+      return progress != null && progress.floor == null;
     }
 
     boolean isRecovered() {
@@ -312,13 +341,18 @@ sealed interface RaftMessage extends Message {
 
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeEnum(discarded == null ? Kind.PROBE_REPLY : Kind.DAMAGED_PROBE_REPLY);
+      Kind earlierKind = discarded == null ? Kind.PROBE_REPLY : Kind.DAMAGED_PROBE_REPLY;
+      writer.writeEnum(progress == null ? earlierKind : Kind.RECOVERING_PROBE_REPLY);
       last.encode(writer.writeLong(nonce).writeVarint(term));
       writer.writeVarint(commitIndex);
       Configuration.encodeNodeIds(voters, writer);
       Configuration.encodeNodeIds(probedVoters, writer);
       writer.writeBoolean(isEmpty).writeList(voterSets, Configuration::encodeNodeIds);
-      if (discarded != null) {
+      if (progress != null) {
+        writer
+            .writeOptional(discarded, LogPosition::encode)
+            .writeOptional(progress.floor, LogPosition::encode);
+      } else if (discarded != null) {
         discarded.encode(writer);
       }
     }

@@ -3,6 +3,7 @@ package io.twofold.raft;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.raft.RaftMessage.Append;
 import io.twofold.raft.RaftMessage.AppendReply;
+import io.twofold.raft.RaftMessage.Freeze;
 import io.twofold.raft.RaftMessage.Probe;
 import io.twofold.raft.RaftMessage.ProbeReply;
 import io.twofold.raft.RaftMessage.SnapshotChunk;
@@ -50,7 +51,7 @@ public final class RaftReplica implements RaftGroup {
   private final SnapshotReceiver snapshotReceiver;
   private final DiskRecovery recovery;
   private final ProbeResponder probeResponder;
-  private final HistoryCheck historyCheck;
+
   private final List<Cancellable> registrations = new ArrayList<>();
 
   private RaftRole role;
@@ -62,9 +63,6 @@ public final class RaftReplica implements RaftGroup {
   /** The node to hand over to as soon as the current campaign is won. */
   private int successorNodeId = ReplicaState.NO_NODE;
 
-  /** Once set, the replica neither follows, votes nor campaigns. It still answers probes. */
-  private @Nullable String divergenceReason;
-
   private @Nullable PendingRepair pendingRepair;
 
   private record PendingRepair(long damagedIndex, Runnable onRepaired) {}
@@ -75,10 +73,8 @@ public final class RaftReplica implements RaftGroup {
     this.applier = new Applier(state, stateMachine, checkpointIndex, this::onApplied);
     this.checkpointer = new Checkpointer(state, stateMachine, applier);
     this.snapshotReceiver = new SnapshotReceiver(state, stateMachine, applier, checkpointer);
-    this.recovery = new DiskRecovery(state, this::becomeFollower);
+    this.recovery = new DiskRecovery(state, stateMachine::getInheritance, this::becomeFollower);
     this.probeResponder = new ProbeResponder(state, recovery);
-    this.historyCheck = new HistoryCheck(state, this::confirmLeadership, this::stopFollowing);
-    this.divergenceReason = historyCheck.reportStoredLoss();
     int timeoutMultiplier = state.getTerm() == 0 ? BOOTSTRAP_TIMEOUT_MULTIPLIER : 1;
     this.role = new Follower(state, applier, timeoutMultiplier, this::onElectionTimeout);
   }
@@ -174,26 +170,6 @@ public final class RaftReplica implements RaftGroup {
   }
 
   @Override
-  public boolean mayServeNode(int nodeId) {
-    return historyCheck.mayServeNode(nodeId);
-  }
-
-  @Override
-  public boolean isComparedWithAllShards() {
-    return historyCheck.isComparedWithAllShards();
-  }
-
-  @Override
-  public boolean isComparedWithShard(int shardCode) {
-    return historyCheck.isComparedWithShard(shardCode);
-  }
-
-  @Override
-  public long findResumedTerm() {
-    return state.getTermGaps().findResumedTerm();
-  }
-
-  @Override
   public LogSummary describeLog() {
     return LogSummary.of(state);
   }
@@ -278,13 +254,28 @@ public final class RaftReplica implements RaftGroup {
         state.getMembershipVersion(),
         role instanceof Leader leader ? leader.getCaughtUpNodeIds() : List.of(),
         getReleasableIndex() < Long.MAX_VALUE,
-        divergenceReason != null ? divergenceReason : recovery.getStallReason());
+        recovery.getStallReason());
+  }
+
+  @Override
+  public void onEpochAdopted() {
+    boolean wasProbing = recovery.isProbing();
+    recovery.reviewStatus();
+    if (wasProbing) {
+      campaignIfUncontested();
+    }
+  }
+
+  @Override
+  public ReplicaStatus getReplicaStatus() {
+    return recovery.getStatus();
   }
 
   @Override
   public void close() {
     if (!state.isClosed()) {
       state.close();
+      recovery.close();
       registrations.forEach(Cancellable::cancel);
       snapshotReceiver.abort();
       becomeFollower();
@@ -308,7 +299,7 @@ public final class RaftReplica implements RaftGroup {
     if (state.isClosed()) {
       return;
     }
-    historyCheck.onTick();
+
     snapshotReceiver.onTick();
     if (pendingRepair != null && !snapshotReceiver.isInstalling() && checkpointer.hasMetRequest()) {
       finishRepair(pendingRepair);
@@ -343,25 +334,22 @@ public final class RaftReplica implements RaftGroup {
     recovery.onContact(senderNodeId);
     RaftMessage received = RaftMessage.decode(reader);
     Incarnations reported = Incarnations.decode(reader, state.getIncarnations());
-    TermGaps gaps = reader.hasRemaining() ? TermGaps.decode(reader) : TermGaps.NONE;
+
     boolean isSenderCurrent =
         reported.equals(state.getIncarnations()) || mergeIncarnations(senderNodeId, reported);
     switch (received) {
       case Probe probe -> probeResponder.answerProbe(senderNodeId, probe);
       case ProbeReply reply -> onProbeReply(senderNodeId, reply, reported);
-      case Superseded _ -> {}
+      case Freeze _ when reported.equals(state.getIncarnations()) -> recovery.onFreeze();
+      case Freeze _, Superseded _ -> {}
       case TermMessage _ when !isSenderCurrent -> {
         state.counters.discardedReplies().increment();
         state.send(senderNodeId, new Superseded());
       }
       case TermMessage message -> {
-        if (divergenceReason == null
-            && !recovery.isProbing()
+        if (recovery.permitsFollowing()
             && stateMachine.getInheritance() != Inheritance.UNDECIDED
             && checkTerm(senderNodeId, message)) {
-          if (!gaps.isEmpty()) {
-            state.saveTermGaps(state.getTermGaps().withGapsOf(gaps));
-          }
           dispatch(senderNodeId, message);
         }
       }
@@ -441,8 +429,7 @@ public final class RaftReplica implements RaftGroup {
   }
 
   private void stopFollowing(String reason) {
-    divergenceReason = reason;
-    state.logWarning(reason);
+    recovery.stop(reason);
     snapshotReceiver.abort();
     becomeFollower();
   }
@@ -497,12 +484,16 @@ public final class RaftReplica implements RaftGroup {
     }
   }
 
-  /** Spares the only voter of a group, and the preferred voter of a new one, the timeout. */
+  /**
+   * Spares the only voter of a group, and the preferred one of a new or resumed group, the timeout.
+   */
   private void campaignIfUncontested() {
     Configuration configuration = state.getConfiguration();
     boolean preferred = state.getTerm() == 0 && configuration.voters().getFirst() == state.nodeId;
     boolean alone = configuration.getAllVoters().size() == 1;
-    if ((preferred || alone) && role instanceof Follower && canCampaign()) {
+    if ((recovery.takeFirstCandidacy() || preferred || alone)
+        && role instanceof Follower
+        && canCampaign()) {
       becomePreVoteCandidate();
     }
   }
@@ -519,7 +510,6 @@ public final class RaftReplica implements RaftGroup {
 
   private boolean canCampaign() {
     return !(role instanceof Leader)
-        && divergenceReason == null
         && state.getConfiguration().isVoter(state.nodeId)
         && (state.log.getLastIndex() > 0 || stateMachine.getInheritance() == Inheritance.NONE)
         && recovery.permitsVoteFor(state.getLastPosition())
@@ -570,8 +560,7 @@ public final class RaftReplica implements RaftGroup {
     state.counters.electionsWon().increment();
     state.logInfo("elected leader of " + state.getConfiguration());
     changeRole(new Leader(state, stateMachine, applier, this::becomeFollower));
-    // Otherwise a term that resumes the group would serve nobody until the next tick.
-    historyCheck.onTick();
+
     transferLeadership(successorNodeId);
   }
 

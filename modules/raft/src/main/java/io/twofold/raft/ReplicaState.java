@@ -4,7 +4,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.raft.HardState.Provenance;
 import io.twofold.raft.OutgoingMessage.Delivery;
 import io.twofold.raft.RaftMessage.DataMessage;
-import io.twofold.raft.RaftMessage.SnapshotChunk;
 import io.twofold.raft.log.GroupLog;
 import io.twofold.raft.log.LogEntry;
 import io.twofold.runtime.EventLoop;
@@ -248,10 +247,6 @@ final class ReplicaState {
     }
   }
 
-  @Nullable String findFloorWaitReason(LogPosition newest, boolean isRecent) {
-    return options.rollbackCheck().findFloorWaitReason(newest, isRecent);
-  }
-
   /**
    * Until it has recovered, a disk that is behind its sync marker counts as moved: a newer copy has
    * existed.
@@ -263,10 +258,6 @@ final class ReplicaState {
     }
   }
 
-  @Nullable String findJoinWaitReason() {
-    return options.rollbackCheck().findJoinWaitReason();
-  }
-
   void reportOpened(boolean isOnlyVoter) {
     options.rollbackCheck().onOpened(describeStoredReplica(isOnlyVoter));
   }
@@ -276,17 +267,6 @@ final class ReplicaState {
         LogPosition.max(getLastPosition(), getDiscardedPosition()),
         isOnlyVoter,
         log.isProvenIntact());
-  }
-
-  /**
-   * Includes the joint configuration that adds voters, so that no copy without it passes as
-   * current.
-   */
-  void reportCommitIfOnlyVoter() {
-    Configuration configuration = getConfiguration();
-    if (configuration.voters().size() == 1 || configuration.outgoingVoters().size() == 1) {
-      options.rollbackCheck().onUnreplicatedCommit(getPosition(commitIndex));
-    }
   }
 
   boolean isCheckpointLost() {
@@ -467,9 +447,6 @@ final class ReplicaState {
   void appendEntry(LogEntry entry) {
     Invariants.check(entry.index() > commitIndex, "a committed entry is never overwritten");
     discardHiddenLog();
-    if (entry.term() != log.getTerm(entry.index() - 1)) {
-      saveTermGaps(getTermGaps().withTerm(getPosition(entry.index() - 1), entry.term()));
-    }
     if (entry.index() <= log.getLastIndex()) {
       counters.truncations().increment();
       configurations.truncate(entry.index());
@@ -512,24 +489,8 @@ final class ReplicaState {
   }
 
   private void send(int targetNodeId, RaftMessage message, Delivery delivery) {
-    // A snapshot skips the entries from which a peer derives the gaps.
-    send(
-        targetNodeId,
-        message,
-        message instanceof SnapshotChunk ? getTermGaps() : TermGaps.NONE,
-        delivery);
-  }
-
-  private void send(int targetNodeId, RaftMessage message, TermGaps gaps, Delivery delivery) {
     loop.send(
-        targetNodeId,
-        options.address(),
-        new OutgoingMessage(message, getIncarnations(), gaps, delivery));
-  }
-
-  /** Sends an append to a peer that may have discarded its {@link TermGaps}. */
-  void sendWithTermGaps(int targetNodeId, RaftMessage.Append append) {
-    send(targetNodeId, append, getTermGaps(), Delivery.ORDERED);
+        targetNodeId, options.address(), new OutgoingMessage(message, getIncarnations(), delivery));
   }
 
   /** Sends an empty append that overtakes the queued data. */

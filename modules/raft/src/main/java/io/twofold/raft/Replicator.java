@@ -461,12 +461,7 @@ final class Replicator {
 
   private void sendAppend(LogPosition previous, List<LogEntry> entries) {
     sentRound = reads.getRound();
-    if (matchIndex == 0) {
-      // The peer may have discarded its gaps with its log, and have a checkpoint beyond them.
-      state.sendWithTermGaps(nodeId, createAppend(previous, entries));
-    } else {
-      state.send(nodeId, createAppend(previous, entries));
-    }
+    state.send(nodeId, createAppend(previous, entries));
   }
 
   /** Leaves a new ReadIndex round to a heartbeat, which arrives sooner. */

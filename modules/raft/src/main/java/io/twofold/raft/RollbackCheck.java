@@ -1,7 +1,6 @@
 package io.twofold.raft;
 
 import java.util.List;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the nodes outside a group whether a starting replica's disk may be outdated (R18). */
@@ -15,21 +14,6 @@ public interface RollbackCheck {
    */
   record StoredReplica(LogPosition last, boolean isOnlyVoter, boolean isProvenIntact) {}
 
-  /**
-   * What the members that have answered have recorded about the group (R39).
-   *
-   * @param positions each was committed when it was recorded
-   * @param isCovered whether a node's shards are known to rest on no other positions
-   * @param isShardCovered whether a majority of the replicas of the shard with a code has answered
-   * @param coversAllShards whether every shard is covered
-   */
-  record Evidence(
-      List<LogPosition> positions,
-      IntPredicate isCovered,
-      IntPredicate isShardCovered,
-      boolean coversAllShards,
-      boolean coversAllMembers) {}
-
   /** Returns what the latest recovery means for the replica. Called once at each start. */
   default Expulsion getExpulsion() {
     return Expulsion.NONE;
@@ -38,29 +22,44 @@ public interface RollbackCheck {
   /** Reports each start of a replica, also of one that is empty or has lost its checkpoint. */
   default void onOpened(StoredReplica replica) {}
 
+  default void onStatusChanged(ReplicaStatus status) {}
+
+  /** Returns whether the node has run on another disk, which no sync marker shows. */
+  default boolean refutesSyncMarker() {
+    return false;
+  }
+
   /** Returns why the replica must keep probing, or null. Called on its loop at each tick. */
   @Nullable String findWaitReason(StoredReplica replica);
 
   /**
-   * Returns why a probe that no majority of recovered voters has answered must not end with {@code
-   * newest} as the highest position, or null.
+   * Returns why a group without proof must not resume from {@code newest}, or null.
    *
-   * @param isRecent whether a majority still answers. Otherwise the group may have served since.
+   * @param awaitsAllMembers whether no epoch will compare it with the members that return later
    */
-  default @Nullable String findFloorWaitReason(LogPosition newest, boolean isRecent) {
+  default @Nullable String findResumeWaitReason(LogPosition newest, boolean awaitsAllMembers) {
     return null;
   }
 
-  /** Returns the answers so far, and asks the other members. Called at each tick until all have. */
-  default Evidence collectEvidence() {
-    return new Evidence(List.of(), _ -> true, _ -> true, true, true);
+  /** Reports the ends of all voters' logs, while they lack proof. */
+  default void onLogsCompared(List<LogPosition> logEnds) {}
+
+  /**
+   * Returns what the members have recorded about the group (R39), or null until all have answered.
+   */
+  default @Nullable List<LogPosition> listAllRecordedPositions() {
+    return List.of();
   }
 
-  /** Reports that the group has resumed without proof, which makes old answers outdated. */
-  default void onResumed() {}
+  /** Returns the group's cut in the latest adopted epoch that has one, or null. */
+  default @Nullable EpochCut findLatestCut() {
+    return null;
+  }
 
-  /** Reports that the replica has stopped, because its group has lost {@code position}. */
-  default void onCommitLost(LogPosition position) {}
+  /** Returns whether this group commits the epochs, its own included. */
+  default boolean storesEpochs() {
+    return false;
+  }
 
   /** Returns whether the cluster was salvaged, after which no replica is copied from a peer. */
   default boolean isSalvaged() {
@@ -71,7 +70,4 @@ public interface RollbackCheck {
   default @Nullable String findJoinWaitReason() {
     return null;
   }
-
-  /** Reports an entry that a group's only voter has committed, before anything depends on it. */
-  default void onUnreplicatedCommit(LogPosition position) {}
 }

@@ -9,6 +9,7 @@ import io.twofold.raft.log.Redundancy;
 import io.twofold.raft.log.SharedLog;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Feature;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.PeerIdentity;
@@ -58,7 +59,11 @@ final class RaftCluster {
   /** Applies from a node's next start. */
   int clusterVersion;
 
+  /** The positions that the members have recorded, or null while one of them is silent. */
+  List<LogPosition> recordedPositions = List.of();
+
   private final Settings settings;
+  private final EpochGranter epochs;
   private Expulsion expulsion = Expulsion.NONE;
   private final CommittedHistory history = new CommittedHistory();
   private final Map<Integer, Checkpoint> checkpoints = new HashMap<>();
@@ -82,6 +87,7 @@ final class RaftCluster {
     world = new SimulatedWorld(seed);
     world.setLimits(limits);
     network = world.network();
+    epochs = new EpochGranter(world, this::findCommittedPosition);
     bootstrapVoters = IntStream.rangeClosed(1, voterCount).boxed().toList();
     targetVoters = bootstrapVoters;
     bootstrapVoters.forEach(this::startNode);
@@ -143,6 +149,21 @@ final class RaftCluster {
               }
 
               @Override
+              public void onStatusChanged(ReplicaStatus status) {
+                epochs.onStatusChanged(runtime.nodeId(), status);
+              }
+
+              @Override
+              public EpochCut findLatestCut() {
+                return epochs.findLatestCut();
+              }
+
+              @Override
+              public List<LogPosition> listAllRecordedPositions() {
+                return recordedPositions;
+              }
+
+              @Override
               public String findWaitReason(StoredReplica replica) {
                 return null;
               }
@@ -158,6 +179,23 @@ final class RaftCluster {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Restarts all nodes at the cluster version of restart epochs. */
+  void enableEpochs() {
+    clusterVersion = Feature.RESTART_EPOCHS.getVersion();
+    List.copyOf(replicas.keySet())
+        .forEach(nodeId -> getNode(nodeId).restart(CrashMode.PROCESS_KILL));
+  }
+
+  private LogPosition findCommittedPosition() {
+    return replicas.values().stream()
+        .map(
+            replica -> {
+              long commitIndex = replica.group.getStatus().commitIndex();
+              return new LogPosition(replica.log.getTerm(commitIndex), commitIndex);
+            })
+        .reduce(LogPosition.ORIGIN, LogPosition::max);
   }
 
   void setBootstrapVoters(List<Integer> voters) {

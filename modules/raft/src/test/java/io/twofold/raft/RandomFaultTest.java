@@ -35,6 +35,7 @@ class RandomFaultTest {
   private final Set<Integer> members = new TreeSet<>();
   private List<Integer> targetVoters;
   private boolean hasFiveVoters;
+  private boolean hasEpochs;
   private RaftCluster cluster;
   private RandomGenerator random;
   private boolean loadEnabled;
@@ -57,11 +58,22 @@ class RandomFaultTest {
     runRounds(seed);
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void noCommitPassesTheCutOfARestartEpoch(long seed) {
+    hasEpochs = true;
+    hasFiveVoters = seed % 2 == 1;
+    runRounds(seed);
+  }
+
   private void runRounds(long seed) {
     targetVoters = NODE_IDS.subList(0, hasFiveVoters ? 5 : 3);
     members.addAll(targetVoters);
     cluster = RaftCluster.startWithLeader(seed, targetVoters.size());
     random = cluster.world.random();
+    if (hasEpochs) {
+      cluster.enableEpochs();
+    }
     issueRequests();
     for (int round = 0; round < ROUND_COUNT; round++) {
       loadEnabled = true;

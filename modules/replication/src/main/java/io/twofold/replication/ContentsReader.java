@@ -1,6 +1,7 @@
 package io.twofold.replication;
 
 import io.twofold.raft.EntryType;
+import io.twofold.raft.LogPosition;
 import io.twofold.raft.LogSummary;
 import io.twofold.raft.RaftGroup;
 import io.twofold.raft.log.GroupLog;
@@ -29,17 +30,18 @@ final class ContentsReader {
   private final List<byte[]> keys;
   private final Consumer<ReplicaContents> callback;
   private final List<byte[]> values = new ArrayList<>();
+  private final LogPosition committed;
+  private final byte[] leaderDependencies;
   private long nextIndex;
 
   ContentsReader(
-      LocalStore store,
-      RaftGroup raft,
-      GroupLog log,
-      List<byte[]> keys,
-      Consumer<ReplicaContents> callback) {
-    this.store = store;
-    this.raft = raft;
-    this.log = log;
+      HostedReplica.Running replica, List<byte[]> keys, Consumer<ReplicaContents> callback) {
+    this.store = replica.store();
+    this.raft = replica.raft();
+    this.log = replica.log();
+    long commitIndex = raft.getStatus().commitIndex();
+    this.committed = new LogPosition(log.getTerm(commitIndex), commitIndex);
+    this.leaderDependencies = replica.stateMachine().settleDependencies();
     this.keys = keys;
     this.callback = callback;
     this.nextIndex = raft.getStatus().appliedIndex() + 1;
@@ -66,7 +68,9 @@ final class ContentsReader {
 
   private void replayLog(LogSummary summary, Runnable onEntriesDiscarded) {
     if (nextIndex > summary.last().index()) {
-      log.whenSynced(() -> callback.accept(new ReplicaContents(summary, values)));
+      ReplicaContents contents =
+          new ReplicaContents(summary, values, committed, leaderDependencies);
+      log.whenSynced(() -> callback.accept(contents));
     } else if (nextIndex <= log.getBaseIndex() || nextIndex > log.getLastIndex()) {
       onEntriesDiscarded.run();
     } else {

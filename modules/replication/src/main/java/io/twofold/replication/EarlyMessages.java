@@ -54,4 +54,8 @@ public final class EarlyMessages implements MessageHandler {
     }
     messages.clear();
   }
+
+  void discardMessages() {
+    messages.clear();
+  }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.raft.RaftGroup;
 import io.twofold.raft.RaftStatus;
+import io.twofold.raft.ReplicaStatus;
 import io.twofold.raft.log.GroupLog;
 import io.twofold.raft.log.LogDamagedException;
 import io.twofold.runtime.Cancellable;
@@ -40,7 +41,7 @@ final class HostedReplica {
     Running startGroup(LocalStore store);
   }
 
-  record Running(LocalStore store, RaftGroup raft, GroupLog log) {}
+  record Running(LocalStore store, RaftGroup raft, GroupLog log, ShardStateMachine stateMachine) {}
 
   private record Read(List<byte[]> keys, CompletableFuture<Optional<ReplicaContents>> result) {}
 
@@ -138,8 +139,7 @@ final class HostedReplica {
               read.result.complete(Optional.of(contents));
             }
           };
-      new ContentsReader(source.store, source.raft, source.log, read.keys, onRead)
-          .readContents(() -> startRead(read));
+      new ContentsReader(source, read.keys, onRead).readContents(() -> startRead(read));
     }
   }
 
@@ -161,12 +161,12 @@ final class HostedReplica {
 
   /** Restarts the replica without the entry at {@code index}, once it is not suspended (R41). */
   void repairLog(LogDamagedException cause, long index) {
-    boolean isActive = running != null && !isSuspended;
-    if (isActive && (!hasPeers.getAsBoolean() || (isRepairingLog && isStalled()))) {
+    boolean isRunning = running != null && !isSuspended;
+    if (isRunning && (!hasPeers.getAsBoolean() || (isRepairingLog && !isActive()))) {
       throw new UncheckedIOException(cause);
     }
     damagedIndex = Math.max(damagedIndex, index);
-    if (isActive) {
+    if (isRunning) {
       startLogRepair();
     }
   }
@@ -192,8 +192,8 @@ final class HostedReplica {
         });
   }
 
-  private boolean isStalled() {
-    return requireNonNull(running).raft().getStatus().stallReason() != null;
+  private boolean isActive() {
+    return requireNonNull(running).raft().getReplicaStatus() instanceof ReplicaStatus.Active;
   }
 
   /** See {@link LocalStore#pollWarmth}. */
@@ -270,7 +270,7 @@ final class HostedReplica {
 
   private void pollRecovery() {
     // A salvage continues a shard without copying it.
-    if (!isStalled() && !isSalvaged.getAsBoolean()) {
+    if (isActive() && !isSalvaged.getAsBoolean()) {
       recoveryTimer.cancel();
       isRepairingLog = false;
       hasRecovered = true;

@@ -91,7 +91,7 @@ final class LeaderStore implements ReplicatedStore {
       Consumer<String> onRepairRequested) {
     this.shard = shard;
     this.term = term;
-    this.loop = new TermEventLoop(loop, raft::mayServeNode);
+    this.loop = new TermEventLoop(loop);
     this.raft = raft;
     this.localStore = localStore;
     this.isLogCongested = isLogCongested;
@@ -446,19 +446,10 @@ final class LeaderStore implements ReplicatedStore {
         || isLogCongested.getAsBoolean();
   }
 
-  @Override
-  public boolean isComparedWithAllShards() {
-    return raft.isComparedWithAllShards();
-  }
-
-  @Override
-  public boolean isComparedWithShard(int shardCode) {
-    return raft.isComparedWithShard(shardCode);
-  }
-
-  @Override
-  public long findResumedTerm() {
-    return raft.findResumedTerm();
+  /** Encodes the positions in memory, and drops the held messages, whose positions it lacks. */
+  byte[] settleDependencies() {
+    loop.discardEarlyMessages();
+    return getDependencies().toBytes();
   }
 
   @Override

@@ -125,7 +125,7 @@ public final class ReplicaHost implements AutoCloseable {
             task -> log.openGroup(shard.code(), loop).whenSynced(task),
             store -> {
               GroupLog groupLog = log.openGroup(shard.code(), loop);
-              RaftGroup raft =
+              HostedReplica.Running running =
                   startGroup(
                       shard,
                       loop,
@@ -135,8 +135,8 @@ public final class ReplicaHost implements AutoCloseable {
                       bootstrapPolicy,
                       rollbackCheck,
                       service);
-              onStarted.accept(raft);
-              return new HostedReplica.Running(store, raft, groupLog);
+              onStarted.accept(running.raft());
+              return running;
             });
     Invariants.check(replicas.put(shard, replica) == null, "a node runs one replica of a shard");
     replica.start();
@@ -256,7 +256,7 @@ public final class ReplicaHost implements AutoCloseable {
     log.close();
   }
 
-  private RaftGroup startGroup(
+  private HostedReplica.Running startGroup(
       ShardId shard,
       EventLoop loop,
       LocalStore store,
@@ -287,7 +287,7 @@ public final class ReplicaHost implements AutoCloseable {
     RaftGroup raft = RaftReplica.start(options, loop, groupLog, stateMachine, runtime.meters());
     stateMachine.attach(raft);
     replicaListener.accept(new LocalReplica(shard, loop, groupLog, store, raft, stateMachine));
-    return raft;
+    return new HostedReplica.Running(store, raft, groupLog, stateMachine);
   }
 
   /** The log of a replica that is being deleted needs no repair. */

@@ -239,19 +239,4 @@ public interface ReplicatedStore {
    * up its leadership and copy the shard from a peer.
    */
   default void requestRepair(String cause) {}
-
-  /** See {@link io.twofold.raft.RaftGroup#isComparedWithAllShards}. */
-  default boolean isComparedWithAllShards() {
-    return true;
-  }
-
-  /** See {@link io.twofold.raft.RaftGroup#isComparedWithShard}. */
-  default boolean isComparedWithShard(int shardCode) {
-    return true;
-  }
-
-  /** See {@link io.twofold.raft.RaftGroup#findResumedTerm}. */
-  default long findResumedTerm() {
-    return 0;
-  }
 }

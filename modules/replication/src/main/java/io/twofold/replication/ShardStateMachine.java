@@ -98,6 +98,11 @@ final class ShardStateMachine implements StateMachine {
     forkCommand = seal.encodeCommand();
   }
 
+  /** See {@link LeaderStore#settleDependencies}. Is empty on a follower. */
+  byte[] settleDependencies() {
+    return leaderStore == null ? new byte[0] : leaderStore.settleDependencies();
+  }
+
   boolean tryFlushDatabase() {
     return requireNonNull(leaderStore).tryFlushDatabase();
   }

@@ -1,25 +1,22 @@
 package io.twofold.replication;
 
-import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Message;
-import io.twofold.runtime.MessageGroup;
 import io.twofold.runtime.MessageHandler;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A view of an event loop whose tasks, timers and registrations end with a leadership. */
 final class TermEventLoop implements EventLoop {
   private final EventLoop loop;
-  private final IntPredicate mayServeNode;
+
   private final Map<Integer, Cancellable> registrations =
       Collections.synchronizedMap(new TreeMap<>());
   private final Map<Integer, EarlyMessages> earlyMessagesByAddress = new ConcurrentHashMap<>();
@@ -62,26 +59,12 @@ final class TermEventLoop implements EventLoop {
     }
   }
 
-  /** Drops the messages of the nodes that the shard must not serve yet. */
-  private record FilteringHandler(MessageHandler handler, IntPredicate mayServeNode)
-      implements MessageHandler {
-    @Override
-    public void onMessage(int senderNodeId, ByteReader reader) {
-      if (mayServeNode.test(senderNodeId)) {
-        handler.onMessage(senderNodeId, reader);
-      }
-    }
-
-    @Override
-    public void preload(MessageGroup messages) {
-      handler.preload(messages);
-    }
+  TermEventLoop(EventLoop loop) {
+    this.loop = loop;
   }
 
-  /** See {@link io.twofold.raft.RaftGroup#mayServeNode}. */
-  TermEventLoop(EventLoop loop, IntPredicate mayServeNode) {
-    this.loop = loop;
-    this.mayServeNode = mayServeNode;
+  void discardEarlyMessages() {
+    earlyMessagesByAddress.values().forEach(EarlyMessages::discardMessages);
   }
 
   void close() {
@@ -140,7 +123,7 @@ final class TermEventLoop implements EventLoop {
 
   @Override
   public void send(int nodeId, int address, Message message) {
-    if (!closed && mayServeNode.test(nodeId)) {
+    if (!closed) {
       loop.send(nodeId, address, message);
     }
   }
@@ -175,7 +158,7 @@ final class TermEventLoop implements EventLoop {
     if (closed) {
       return () -> {};
     }
-    Cancellable registration = loop.register(address, new FilteringHandler(handler, mayServeNode));
+    Cancellable registration = loop.register(address, handler);
     registrations.put(address, registration);
     EarlyMessages replaced =
         handler instanceof EarlyMessages early

@@ -9,6 +9,7 @@ import io.twofold.raft.KnownPlacement;
 import io.twofold.raft.LogSummary;
 import io.twofold.raft.RaftGroup;
 import io.twofold.raft.RaftStatus;
+import io.twofold.raft.ReplicaStatus;
 import io.twofold.raft.StateMachine;
 import io.twofold.raft.StateMachine.SnapshotSink;
 import io.twofold.raft.StateMachine.SnapshotSource;
@@ -371,23 +372,11 @@ final class ScriptedReplica implements RaftGroup {
   }
 
   @Override
-  public boolean mayServeNode(int nodeId) {
-    return true;
-  }
+  public void onEpochAdopted() {}
 
   @Override
-  public boolean isComparedWithShard(int shardCode) {
-    return true;
-  }
-
-  @Override
-  public long findResumedTerm() {
-    return 0;
-  }
-
-  @Override
-  public boolean isComparedWithAllShards() {
-    return true;
+  public ReplicaStatus getReplicaStatus() {
+    return new ReplicaStatus.Active(false);
   }
 
   @Override

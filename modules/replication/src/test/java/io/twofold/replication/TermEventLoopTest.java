@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class TermEventLoopTest {
   private final SimulatedWorld world = new SimulatedWorld(1);
   private final TermEventLoop loop =
-      new TermEventLoop(world.addNode(1, _ -> {}).runtime().loops().getFirst(), _ -> true);
+      new TermEventLoop(world.addNode(1, _ -> {}).runtime().loops().getFirst());
   private final List<Integer> firedDelays = new ArrayList<>();
 
   @Test

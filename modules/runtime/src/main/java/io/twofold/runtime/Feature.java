@@ -128,6 +128,9 @@ public enum Feature {
 
   // Restarts and membership.
 
+  /** A shard without a recovered majority resumes only in a new restart epoch (R301). */
+  RESTART_EPOCHS(8),
+
   // Imports and external databases.
 
   /** An index orders {@code jsonb}, {@code citext} and further arrays by their values (R117). */

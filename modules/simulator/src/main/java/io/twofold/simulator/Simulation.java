@@ -288,6 +288,9 @@ public final class Simulation {
         .forEach((reply, count) -> timeline.counts().put("reply." + reply, count));
     timeline.counts().put("transactions", (long) history.transactions().size());
     timeline.counts().put("transactions.committed", history.countCommitted());
+    if (world.getCounter("twofold.restart.epochs.revoked") > 0) {
+      throw new AssertionError("faults within the bound have revoked a restart epoch");
+    }
     List<Violation> violations = HistoryChecker.check(history);
     if (!violations.isEmpty()) {
       throw new AssertionError(

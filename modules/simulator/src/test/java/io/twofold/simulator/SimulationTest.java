@@ -58,6 +58,7 @@ class SimulationTest {
             "twofold.raft.snapshots.installed",
             "twofold.raft.starts.superseded",
             "twofold.raft.truncations",
+            "twofold.restart.epochs.adopted",
             "twofold.storage.disk.reads");
   }
 

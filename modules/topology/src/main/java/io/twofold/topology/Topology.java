@@ -34,10 +34,12 @@ import io.twofold.topology.metadata.MetadataFile;
 import io.twofold.topology.metadata.MetadataMaintenance;
 import io.twofold.topology.metadata.MetadataService;
 import io.twofold.topology.metadata.SharedSettings;
+import io.twofold.topology.migration.StoredCoordinatorLoss;
 import io.twofold.topology.recovery.Epoch;
 import io.twofold.topology.recovery.RecoverableReplicas;
 import io.twofold.topology.recovery.RecoveryDriver;
 import io.twofold.topology.recovery.RecoveryMember;
+import io.twofold.topology.restart.RestartEpochs;
 import io.twofold.topology.split.SplitRequests;
 import io.twofold.topology.upgrade.Finalizer;
 import java.io.IOException;
@@ -75,6 +77,8 @@ public final class Topology {
   private final NodeHealth health;
   private final HeartbeatExchange heartbeats;
   private final ReplicaBootstrap bootstrap;
+  private final RestartEpochs restartEpochs;
+  private final StoredCoordinatorLoss storedLoss;
 
   private final PeerDirectory peers = new PeerDirectory();
 
@@ -88,9 +92,6 @@ public final class Topology {
   private final AddressCheck addressCheck;
   private final Administration administration;
   private @Nullable Listener listener;
-
-  /** That of this node's latest term as the metadata shard's leader. */
-  private volatile @Nullable MetadataService metadataService;
 
   /** {@code participantHosts} maps a store shard to the shard whose leader runs its participant. */
   public Topology(
@@ -125,7 +126,9 @@ public final class Topology {
             this::getMetadata,
             identity::getMaxClusterVersion,
             this::queueHeartbeat);
-    bootstrap = new ReplicaBootstrap(runtime, config, identity, peers, cache);
+    restartEpochs = new RestartEpochs(runtime, identity, peers, directory, this::getMetadata);
+    storedLoss = new StoredCoordinatorLoss(runtime);
+    bootstrap = new ReplicaBootstrap(runtime, config, identity, restartEpochs, cache);
     maintenance =
         new MetadataMaintenance(loop, config, peers, directory, cache.getClient(), identity);
     finalizer = new Finalizer(runtime, identity, cache.getClient());
@@ -137,7 +140,8 @@ public final class Topology {
             identity,
             peers,
             directory,
-            bootstrap.getOlderCopyDetector(),
+            restartEpochs.getMember(),
+            bootstrap::lacksStart,
             this::getMetadata);
     heartbeats =
         new HeartbeatExchange(
@@ -147,7 +151,8 @@ public final class Topology {
             cache,
             this::createHeartbeat,
             recoveryMember::refusesNode,
-            () -> getEpoch().isSalvaged());
+            () -> getEpoch().isSalvaged(),
+            restartEpochs.getMember());
     recoveryDriver = new RecoveryDriver(loop, config, identity, peers, this::getMetadata);
     ShardId documentHost = participantHosts.apply(ShardId.of(Role.DOCUMENT, 0));
     administration =
@@ -158,6 +163,7 @@ public final class Topology {
             recoveryDriver,
             sharedSettings,
             new SplitRequests(config, documentHost.role() == Role.COORDINATOR));
+    identity.startPresenting();
   }
 
   /** Starts the heartbeats. {@code listener} gets the current metadata and each newer version. */
@@ -168,7 +174,8 @@ public final class Topology {
           heartbeats.start();
           recoveryDriver.start(replicas);
           recoveryMember.start(replicas);
-          bootstrap.start(heartbeats::isTrusted, listener::hasMetadataReplica, replicas);
+          restartEpochs.start(replicas, heartbeats, this::stopAfterRevocation);
+          bootstrap.start(heartbeats::isTrusted, listener::hasMetadataReplica);
           config.nodes().forEach(this::setAddress);
 
           loop.scheduleRepeating(Heartbeat.INTERVAL_MS, this::onHeartbeatInterval);
@@ -178,6 +185,11 @@ public final class Topology {
               () -> warningLog.onPoll(createStatusBuilder().describeNodes()));
           cache.start();
         });
+  }
+
+  private void stopAfterRevocation() {
+    recoveryMember.updateSuspension();
+    directory.forgetLeaders();
   }
 
   public ShardRouter getRouter() {
@@ -217,12 +229,16 @@ public final class Topology {
         : findSalvageError()
             .or(
                 () ->
-                    findCoordinatorLoss()
+                    findLossWarning()
                         .map(text -> new TransactionError(ErrorCode.UNAVAILABLE, text)));
   }
 
-  private Optional<String> findCoordinatorLoss() {
-    return bootstrap.getCoordinatorLoss().findWarning().filter(_ -> !getEpoch().isSalvaged());
+  private Optional<String> findLossWarning() {
+    return restartEpochs
+        .getMember()
+        .findWarning()
+        .or(storedLoss::findWarning)
+        .filter(_ -> !getEpoch().isSalvaged());
   }
 
   /**
@@ -280,15 +296,12 @@ public final class Topology {
             getEpoch().isSalvaged() ? getMetadata() : null,
             directory::getKnownTerm,
             stored -> loop.execute(() -> cache.adoptIfNewer(stored)),
-            this::lacksKnownMember,
-            service -> metadataService = service);
+            restartEpochs::blocksMetadataChanges);
   }
 
-  /** Returns whether this node's copy or a divergent one has a member that {@code stored} lacks. */
-  private boolean lacksKnownMember(ClusterMetadata stored) {
-    return !getEpoch().isSalvaged()
-        && (stored.lacksMemberOf(getMetadata())
-            || cache.findDivergentCopy().filter(stored::lacksMemberOf).isPresent());
+  /** See {@link RestartEpochs#guardMetadataService}. */
+  public LeaderService guardMetadataService(LeaderService service) {
+    return restartEpochs.guardMetadataService(service);
   }
 
   /** Returns a Unix time in milliseconds that no minority of wrong clocks can put ahead. */
@@ -345,24 +358,15 @@ public final class Topology {
     List<String> warnings = new ArrayList<>();
     recoveryMember.findWarning().ifPresent(warnings::add);
     recoveryDriver.findWarning().ifPresent(warnings::add);
-    findCoordinatorLoss().ifPresent(warnings::add);
-    cache.findDivergentCopy().map(this::describeLostMembers).ifPresent(warnings::add);
+    findLossWarning().ifPresent(warnings::add);
+    if (getLiveLeaderNodeId(ShardId.METADATA) == runtime.nodeId()) {
+      restartEpochs.findRefusal().ifPresent(warnings::add);
+    }
     addressCheck.findIgnoredEntry(getMetadata()).ifPresent(warnings::add);
     if (getMetadata().state().hasFoundingId()) {
       warnings.addAll(sharedSettings.listContradictions(config.settings(), getMetadata().state()));
     }
     return health.createHeartbeat(incarnation, getMetadata().version(), warnings);
-  }
-
-  private String describeLostMembers(ClusterMetadata divergentCopy) {
-    return ("the metadata lacks the members %s, which another node's copy has. Keep their data"
-            + " directories, which may hold the only copies of commits. If they belong to a copy of"
-            + " this cluster, stop them and restart the other nodes")
-        .formatted(
-            divergentCopy.listNodes().stream()
-                .filter(node -> !getMetadata().hasMember(node.id()))
-                .map(NodeConfig::name)
-                .toList());
   }
 
   private void queueHeartbeat() {
@@ -381,18 +385,12 @@ public final class Topology {
     identity.advanceClusterIdentity(getMetadata().state());
     identity.exchangeRemovedNodes(getMetadata());
     bootstrap.onHeartbeatInterval();
-    cache.findDivergentCopy().ifPresent(_ -> bootstrap.getCoordinatorLoss().onLostMember());
-    bootstrap
-        .getCoordinatorLoss()
-        .onHeartbeatInterval(shard -> getLiveLeaderNodeId(shard) != ShardRouter.NO_LEADER);
+    restartEpochs.onHeartbeatInterval();
+    storedLoss.onHeartbeatInterval(shard -> getLiveLeaderNodeId(shard) != ShardRouter.NO_LEADER);
     recoveryMember.onHeartbeatInterval();
     maintenance.updateIfLeader(getMetadata());
     if (directory.getLiveLeaderNodeId(ShardId.METADATA) == runtime.nodeId()) {
       finalizer.commitIfConfirmed(getMetadata());
-      MetadataService service = metadataService;
-      if (service != null && !getEpoch().isSalvaged()) {
-        service.compareWithCopy(getMetadata(), bootstrap.getCoordinatorLoss()::onLostMember);
-      }
     }
     if (!requireNonNull(listener).hasMetadataReplica() && bootstrap.trySurveyPeers()) {
       health.setWarning(ShardId.METADATA, bootstrap.findSurveyStallReason());

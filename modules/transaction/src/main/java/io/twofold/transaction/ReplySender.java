@@ -2,22 +2,17 @@ package io.twofold.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
-import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Dependencies;
 import io.twofold.replication.Endpoint;
-import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
-import io.twofold.runtime.Feature;
 import io.twofold.transaction.ParticipantResponse.Confirmed;
 import io.twofold.transaction.ParticipantResponse.Executed;
 import io.twofold.transaction.ParticipantResponse.Refused;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Encodes the reply to a branch's latest request from the branch, the first time and again (R6).
@@ -25,7 +20,6 @@ import java.util.stream.Stream;
 final class ReplySender<A extends Branch> {
   private final EventLoop loop;
   private final ShardId shard;
-  private final ClusterContext context;
   private final Participant<A> participant;
   private final ParticipantStamp stamp;
   private final Dependencies dependencies;
@@ -33,15 +27,10 @@ final class ReplySender<A extends Branch> {
   private Executed executed = new Executed();
   private ByteWriter voteToken = new ByteWriter();
 
-  ReplySender(
-      EventLoop loop,
-      ShardId shard,
-      ClusterContext context,
-      Participant<A> participant,
-      ParticipantStamp stamp) {
+  ReplySender(EventLoop loop, ShardId shard, Participant<A> participant, ParticipantStamp stamp) {
+
     this.loop = loop;
     this.shard = shard;
-    this.context = context;
     this.participant = participant;
     this.stamp = stamp;
     this.dependencies = stamp.getHostDependencies();
@@ -116,9 +105,8 @@ final class ReplySender<A extends Branch> {
       participant.encodeVoteToken(branch, voteToken);
     }
     boolean isCollected =
-        branch.isUnansweredMember
-            && stamp.getHost().isComparedWithAllShards()
-            && votes.tryAddReply(branch, executed.voteToken.wrap(voteToken));
+        branch.isUnansweredMember && votes.tryAddReply(branch, executed.voteToken.wrap(voteToken));
+
     branch.isUnansweredMember = false;
     if (isCollected) {
       return;
@@ -137,24 +125,12 @@ final class ReplySender<A extends Branch> {
     executed.stamp = stamp.getValue();
     executed.logTerm = dependencies.getTerm(executed.participantCode);
     executed.logIndex = dependencies.getIndex(executed.participantCode);
-    executed.uncomparedShards = listUncomparedShards();
+
     send(nodeId, executed);
     if (voteToken.size() + branch.getResultBytes() > ByteBudget.SMALL_BUFFER_BYTES) {
       executed = new Executed();
       voteToken = new ByteWriter();
     }
-  }
-
-  private List<ShardId> listUncomparedShards() {
-    ReplicatedStore host = stamp.getHost();
-    if (host.isComparedWithAllShards()
-        || !Feature.SHARD_COMPARISONS.isEnabledAt(loop.getClusterVersion())) {
-      return List.of();
-    }
-    return Stream.of(Role.ROW, Role.DOCUMENT)
-        .flatMap(role -> context.getShardMap().listShards(role).stream())
-        .filter(other -> !other.equals(shard) && !host.isComparedWithShard(other.code()))
-        .toList();
   }
 
   private void send(int nodeId, ParticipantResponse response) {

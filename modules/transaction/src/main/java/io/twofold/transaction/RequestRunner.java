@@ -72,7 +72,7 @@ final class RequestRunner<A extends Branch> {
             context.getShardMap().getShardCount(Role.COORDINATOR),
             participant,
             stamp.getHostDependencies());
-    this.replies = new ReplySender<>(loop, shard, context, participant, stamp);
+    this.replies = new ReplySender<>(loop, shard, participant, stamp);
     this.inspector = new ParticipantInspector(loop, shard, participant, lockTable);
     this.preparedGauge = new PreparedAttemptGauge(context.meters(), shard);
     this.refusalCounter = context.meters().counter("twofold.participant.refusals");

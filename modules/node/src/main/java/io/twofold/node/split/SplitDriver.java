@@ -173,9 +173,7 @@ final class SplitDriver {
         }
       }
       Drainable participant = replica.getForks().findDrainable();
-      // A child would not stop if a returning shard showed that its parent has lost a commit.
       if (loop.nowMs() < nextDrainMs
-          || !store.isComparedWithAllShards()
           || !listVoters(ForkReport.State.READY).equals(attempt.voters())
           || !replica.getRaftStatus().caughtUpNodeIds().containsAll(attempt.voters())
           || context.router().getAvailability(ShardId.METADATA)

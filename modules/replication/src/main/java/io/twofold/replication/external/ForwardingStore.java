@@ -36,21 +36,6 @@ public abstract class ForwardingStore implements ReplicatedStore {
   }
 
   @Override
-  public boolean isComparedWithAllShards() {
-    return delegate.isComparedWithAllShards();
-  }
-
-  @Override
-  public boolean isComparedWithShard(int shardCode) {
-    return delegate.isComparedWithShard(shardCode);
-  }
-
-  @Override
-  public long findResumedTerm() {
-    return delegate.findResumedTerm();
-  }
-
-  @Override
   public long term() {
     return delegate.term();
   }

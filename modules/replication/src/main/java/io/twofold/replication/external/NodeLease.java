@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  * joins that generation only if one of those records is its own or a peer's. It starts the next
  * generation only once no record has changed for a timeout, and only if one was written from its
  * own or a peer's data directory, or an operator has accepted a move. It replaces its node's record
- * from another directory only once that has not changed for a timeout. One of the node's {@link
- * FormerDirectories} also needs replicas that have recovered from their peers, or an operator.
+ * from another directory only once that has not changed for a timeout.
  */
 public final class NodeLease {
   /** For how long all records must stay unchanged before a new generation. */
@@ -124,23 +123,6 @@ public final class NodeLease {
 
   private long predecessorNanos;
 
-  /** Whether the node has left this directory, and nothing has shown yet that it is current. */
-  private volatile boolean isSuperseded;
-
-  /** The last poll at which a former directory lacked a peer's record or a recovered replica. */
-  private long unconfirmedNanos;
-
-  private final long createdNanos;
-
-  /** Whether a poll has read the records before any replica could resume without proof. */
-  private boolean hasReadAtStart;
-
-  /** By node id, the first record that this process has read from that node's present holder. */
-  private final Map<Integer, State> firstStates = new TreeMap<>();
-
-  private volatile Supplier<List<Map<Integer, String>>> voterHolders = List::of;
-  private volatile boolean areReplicasRecovered;
-  private boolean isMoveAccepted;
   private boolean hasLastPollFailed;
   private volatile long pollCount;
   private int foreignRenewalCount;
@@ -155,8 +137,6 @@ public final class NodeLease {
     this.store = store;
     this.claimant = claimant;
     this.nanoClock = nanoClock;
-    this.createdNanos = nanoClock.getAsLong();
-    this.unconfirmedNanos = createdNanos;
   }
 
   public boolean isHeld() {
@@ -168,27 +148,9 @@ public final class NodeLease {
     return pollCount > 0;
   }
 
-  /** Returns whether another directory may still renew this node's record, or have newer data. */
+  /** Returns whether another directory may still renew this node's record. */
   public boolean mayBeCopy() {
     return isRecordContested;
-  }
-
-  /** Returns whether the node has left this directory, which may lack the later commits. */
-  public boolean isSuperseded() {
-    return isSuperseded;
-  }
-
-  /** Sets whether each of the node's replicas has recovered and knows a leader. */
-  public void setReplicasRecovered(boolean areRecovered) {
-    areReplicasRecovered = areRecovered;
-  }
-
-  /**
-   * {@code supplier} returns, for each replicated shard of this node, the holder of each voter by
-   * node id, which is empty if unknown.
-   */
-  public void setVoterHolders(Supplier<List<Map<Integer, String>>> supplier) {
-    voterHolders = supplier;
   }
 
   /**
@@ -232,7 +194,7 @@ public final class NodeLease {
    * Returns whether no other holder is left.
    */
   public synchronized boolean tryAcceptMove(String foundingId) {
-    isMoveAccepted = true;
+
     pollStore(foundingId, Authority.OPERATOR);
     return isHeld();
   }
@@ -248,18 +210,7 @@ public final class NodeLease {
       Map<Integer, State> states = store.readStates(foundingId);
       long generation = findGeneration(states);
       isRecordContested = observePredecessor(states, generation, startNanos);
-      hasReadAtStart |=
-          pollCount == 0 && nanoClock.getAsLong() - createdNanos < FIRST_POLL_TIMEOUT.toNanos();
-      List<Integer> supersededIds =
-          isHeld() || hasReadAtStart || isMoveAccepted ? List.of() : findSupersededMajority(states);
-      if (!supersededIds.isEmpty()) {
-        problem =
-            TwofoldException.unavailable(
-                ("nodes %s run in data directories that they have left, and may lack commits. If they"
-                        + " have moved back with all of their data, create the file %s in each."
-                        + " Otherwise stop all nodes before you start any in its current directory")
-                    .formatted(supersededIds, ACCEPT_MOVE_FILE_NAME));
-      } else if (states.isEmpty()) {
+      if (states.isEmpty()) {
         // The database may not record the cluster yet, or have lost the records in a failover.
         if (isHeld() || authority != Authority.NONE) {
           writeRecords(foundingId, states, Math.max(heldGeneration, 1));
@@ -275,9 +226,7 @@ public final class NodeLease {
         observeForeignHolders(states, generation);
       } else if (!mayTakeOver(states, authority)) {
         problem = describeForeignHolders(states, generation);
-      } else if (authority != Authority.NONE
-          && !isSuperseded
-          && startNanos - observedNanos >= timeout.toNanos()) {
+      } else if (authority != Authority.NONE && startNanos - observedNanos >= timeout.toNanos()) {
         writeRecords(foundingId, states, generation + 1);
       }
       polledConnectionCount = connectionCount;
@@ -286,7 +235,7 @@ public final class NodeLease {
       hasLastPollFailed = true;
       observedStates = null;
       predecessorState = null;
-      isRecordContested = isSuperseded;
+      isRecordContested = false;
       timeout = TIMEOUT_AFTER_FAILURE;
       problem = e;
     } finally {
@@ -302,10 +251,10 @@ public final class NodeLease {
     State state = states.get(claimant.nodeId());
     if (isHeld()
         || state == null
-        || (state.generation() != generation && !isFormerDirectory(states))
+        || state.generation() != generation
         || LeaseHolder.haveSameDirectory(state.holder(), claimant.holder())) {
       predecessorState = null;
-      isSuperseded = false;
+
       return false;
     }
     if (!state.equals(predecessorState)) {
@@ -313,64 +262,7 @@ public final class NodeLease {
       observeForeignHolders(states, generation);
       predecessorNanos = observedNanos;
     }
-    isSuperseded = observeFormerDirectory(states, startNanos);
-    return isSuperseded || startNanos - predecessorNanos < timeout.toNanos();
-  }
-
-  /**
-   * Returns whether this is a former directory that may be outdated. Its replicas recover only from
-   * a current majority. A sync marker can waive that, but a peer refutes it within the timeout.
-   */
-  private boolean observeFormerDirectory(Map<Integer, State> states, long startNanos) {
-    if (isMoveAccepted || !isFormerDirectory(states)) {
-      return false;
-    }
-    if (!areReplicasRecovered || !hasOwnOrPeerRecord(states, LeaseHolder::haveSameDirectory)) {
-      unconfirmedNanos = startNanos;
-    }
-    return startNanos - unconfirmedNanos < TIMEOUT.toNanos();
-  }
-
-  /**
-   * Returns the voters in former directories that are a majority of one of this node's shards, or
-   * none. They may have resumed that shard while the database did not answer. A voter that has kept
-   * the lease exempts its shard, since the others may have moved back beside it one at a time.
-   */
-  private List<Integer> findSupersededMajority(Map<Integer, State> states) {
-    states.forEach(
-        (nodeId, state) ->
-            firstStates.merge(
-                nodeId,
-                state,
-                (first, latest) -> first.holder().equals(latest.holder()) ? first : latest));
-    for (Map<Integer, String> holders : voterHolders.get()) {
-      List<Integer> supersededIds =
-          holders.keySet().stream()
-              .filter(
-                  id ->
-                      new FormerDirectories(id, states).isSuperseded(holders.getOrDefault(id, "")))
-              .toList();
-      if (2 * supersededIds.size() > holders.size() && !hasRenewingVoter(holders, states)) {
-        // Asks the peers again, since they may restart in their current directories.
-        var _ = claimant.peerHolders().get();
-        return supersededIds;
-      }
-    }
-    return List.of();
-  }
-
-  private boolean hasRenewingVoter(Map<Integer, String> holders, Map<Integer, State> states) {
-    return states.entrySet().stream()
-        .filter(entry -> entry.getValue().holder().equals(holders.get(entry.getKey())))
-        .anyMatch(
-            entry ->
-                entry.getValue().renewalCount()
-                        - requireNonNull(firstStates.get(entry.getKey())).renewalCount()
-                    > MAX_FOREIGN_RENEWAL_COUNT);
-  }
-
-  private boolean isFormerDirectory(Map<Integer, State> states) {
-    return new FormerDirectories(claimant.nodeId(), states).isSuperseded(claimant.holder());
+    return startNanos - predecessorNanos < timeout.toNanos();
   }
 
   /**
@@ -437,40 +329,24 @@ public final class NodeLease {
       } else {
         heldGeneration = NO_GENERATION;
       }
-    } else if (tryRecordFormerDirectory(foundingId, states)
-        && tryWriteRecord(foundingId, claimant.nodeId(), states, generation)) {
+    } else if (tryWriteRecord(foundingId, claimant.nodeId(), states, generation)) {
       isProvisional = states.isEmpty();
       heldGeneration = generation;
-      boolean hasClusterMoved = isMoveAccepted && !isStarted;
-      isMoveAccepted = false;
+
       observedStates = null;
       foreignRenewalCount = 0;
       timeout = TIMEOUT;
-      revokeRecords(
-          foundingId,
-          states,
-          hasClusterMoved ? id -> id != GENERATION_RECORD_ID : claimant.formerMemberCheck());
+      revokeRecords(foundingId, states);
     }
   }
 
-  private boolean tryRecordFormerDirectory(String foundingId, Map<Integer, State> states) {
-    State replaced = states.get(claimant.nodeId());
-    return replaced == null
-        || LeaseHolder.haveSameDirectory(replaced.holder(), claimant.holder())
-        || new FormerDirectories(claimant.nodeId(), states).tryAdd(store, foundingId, replaced);
-  }
-
-  /**
-   * An old image of a removed node does not know of its removal, and would join by its record. And
-   * the records from before an accepted move of the cluster must supersede no former directory.
-   */
-  private void revokeRecords(
-      String foundingId, Map<Integer, State> states, IntPredicate isObsolete) {
+  /** An old image of a removed node does not know of its removal, and would join by its record. */
+  private void revokeRecords(String foundingId, Map<Integer, State> states) {
     states.forEach(
         (nodeId, state) -> {
           if (nodeId != claimant.nodeId()
               && state.generation() != NO_GENERATION
-              && isObsolete.test(nodeId)) {
+              && claimant.formerMemberCheck().test(nodeId)) {
             store.compareAndSet(
                 foundingId,
                 nodeId,
@@ -500,15 +376,9 @@ public final class NodeLease {
   }
 
   private TwofoldException describePredecessor() {
-    String prefix =
-        "node %d awaits the expiry of its lease from %s"
-            .formatted(claimant.nodeId(), requireNonNull(predecessorState).holder());
     return TwofoldException.unavailable(
-        isSuperseded
-            ? ("%s, and runs in a data directory that it has left. If it has moved back with all of"
-                    + " its data, and no current majority runs, create the file %s in it")
-                .formatted(prefix, ACCEPT_MOVE_FILE_NAME)
-            : prefix);
+        "node %d awaits the expiry of its lease from %s"
+            .formatted(claimant.nodeId(), requireNonNull(predecessorState).holder()));
   }
 
   private TwofoldException describeForeignHolders(Map<Integer, State> states, long generation) {

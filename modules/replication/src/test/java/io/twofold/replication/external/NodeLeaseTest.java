@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeLeaseTest {
@@ -256,65 +255,6 @@ class NodeLeaseTest {
     assertAll(
         () -> assertThat(heldResults).containsOnly(false),
         () -> assertThat(haltCauses).singleElement().asString().contains(formatHolder("copy")));
-  }
-
-  @Test
-  void formerDirectoryOfAStoppedNodeIsKeptOutAlthoughItReachesAnUnmovedPeer() {
-    original.requireHeld(FOUNDING_ID);
-    createLease(8, "peer", "original").requireHeld(FOUNDING_ID);
-
-    for (String holder : List.of("copy", "original")) {
-      NodeLease lease = createLease(7, holder, "peer");
-      lease.pollStore(FOUNDING_ID);
-      nowNanos += NodeLease.TIMEOUT.toNanos();
-      lease.pollStore(FOUNDING_ID);
-    }
-
-    assertThat(store.states.get(7).holder()).isEqualTo(formatHolder("copy"));
-  }
-
-  @Test
-  void refusalOfAFormerDirectoryNamesTheFileThatAdmitsIt() {
-    original.requireHeld(FOUNDING_ID);
-    createLease(8, "peer", "original").requireHeld(FOUNDING_ID);
-    NodeLease moved = createLease(7, "copy", "peer");
-    moved.pollStore(FOUNDING_ID);
-    nowNanos += NodeLease.TIMEOUT.toNanos();
-    moved.requireHeld(FOUNDING_ID);
-    NodeLease former = createLease(7, "original", "peer");
-    former.pollStore(FOUNDING_ID);
-    nowNanos += NodeLease.TIMEOUT.toNanos();
-
-    assertThatThrownBy(() -> former.requireHeld(FOUNDING_ID))
-        .hasMessageContaining("create the file accept-move");
-    assertThat(former.tryAcceptMove(FOUNDING_ID)).isTrue();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void formerDirectoryJoinsALaterGenerationOnlyIfAnOperatorStartedIt(boolean isMoveAccepted) {
-    original.requireHeld(FOUNDING_ID);
-    createLease(8, "peer", "original").requireHeld(FOUNDING_ID);
-    NodeLease moved = createLease(7, "copy", "peer");
-    NodeLease rebootedPeer = createLease(8, "rebooted");
-    moved.pollStore(FOUNDING_ID);
-    nowNanos += NodeLease.TIMEOUT.toNanos();
-    moved.requireHeld(FOUNDING_ID);
-    assertRefused(rebootedPeer);
-    nowNanos += NodeLease.TIMEOUT.toNanos();
-    if (isMoveAccepted) {
-      rebootedPeer.tryAcceptMove(FOUNDING_ID);
-    }
-    rebootedPeer.requireHeld(FOUNDING_ID);
-
-    NodeLease former = createLease(7, "original", "rebooted");
-    former.pollStore(FOUNDING_ID);
-    assertThat(former.isHeld()).isEqualTo(isMoveAccepted);
-    assertThat(former.isSuperseded()).isEqualTo(!isMoveAccepted);
-
-    former.setReplicasRecovered(true);
-    nowNanos += NodeLease.TIMEOUT.toNanos();
-    former.requireHeld(FOUNDING_ID);
   }
 
   @Test

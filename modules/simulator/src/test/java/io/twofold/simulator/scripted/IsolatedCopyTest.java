@@ -22,8 +22,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A copy of the data directories that reaches the databases, but no original node (R56, R57). */
 final class IsolatedCopyTest extends ScriptedCluster {
@@ -165,7 +163,8 @@ final class IsolatedCopyTest extends ScriptedCluster {
     Reply reply = readFromCopy();
 
     assertThat(reply.results()).isEmpty();
-    assertThat(reply.error().message()).contains("nodes [3, 4] run in data directories");
+    assertThat(waitForCopy(copy.listGateways().getFirst().node().cluster().getStatus()).shards())
+        .allMatch(shard -> shard.warnings().toString().contains("lacks a start of this node"));
     crashHosts(copy.hosts(), CrashMode.POWER_LOSS);
     startHosts(cluster.hosts());
     world.runFor(8_000);
@@ -173,9 +172,6 @@ final class IsolatedCopyTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "history7-3: a restart forgets that the shard resumed during the outage",
-      withExceptions = MultipleFailuresError.class)
   void formerDirectoriesThatRestartAfterAnOutageOfTheDatabasesServeNoStaleRead() {
     startFormerDirectoriesDuringOutage();
     copy.hosts().forEach(host -> host.machine().restart(CrashMode.PROCESS_KILL));
@@ -186,9 +182,6 @@ final class IsolatedCopyTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "repairs10-3: the current directory follows the shard that the former ones resumed",
-      withExceptions = MultipleFailuresError.class)
   void currentDirectoryThatReturnsBesideAFormerOneServesNoStaleRead() {
     startFormerDirectoriesDuringOutage();
     Host current = cluster.hosts().get(3);
@@ -235,16 +228,13 @@ final class IsolatedCopyTest extends ScriptedCluster {
   }
 
   @Test
-  void majorityThatMovesBackDuringAnOutageServesOnceAnOperatorAcceptsIt() throws IOException {
+  void majorityThatMovesBackDuringAnOutageResumesAlone() {
     List<Host> unmoved = leaveNodesBehind();
     List<Host> moved = cluster.hosts().stream().filter(host -> !unmoved.contains(host)).toList();
     crashHosts(moved, CrashMode.POWER_LOSS);
     moved.forEach(host -> host.setDirectoryPath("/data"));
     runDuringOutage(() -> startHosts(cluster.hosts()), world);
 
-    for (Host host : moved) {
-      host.machine().disk().open(NodeLease.ACCEPT_MOVE_FILE_NAME).close();
-    }
     world.runFor(NodeLease.TIMEOUT_AFTER_FAILURE.toMillis() + 5_000);
 
     assertOriginalIsIntact();
@@ -276,19 +266,12 @@ final class IsolatedCopyTest extends ScriptedCluster {
   }
 
   @Test
-  void majorityThatMovesBackAtOnceServesOnceAnOperatorAcceptsIt() throws IOException {
+  void majorityThatMovesBackAtOnceResumesAlone() {
     List<Host> unmoved = leaveNodesBehind();
     List<Host> moved = cluster.hosts().stream().filter(host -> !unmoved.contains(host)).toList();
     crashHosts(moved, CrashMode.POWER_LOSS);
     moved.forEach(host -> host.setDirectoryPath("/data"));
     startHosts(cluster.hosts());
-    world.runFor(8_000);
-    assertThat(waitFor(getGateway().node().cluster().getStatus()).shards())
-        .allMatch(shard -> shard.warnings().toString().contains("create the file accept-move"));
-
-    for (Host host : moved) {
-      host.machine().disk().open(NodeLease.ACCEPT_MOVE_FILE_NAME).close();
-    }
     world.runFor(8_000);
 
     assertOriginalIsIntact();
@@ -385,11 +368,15 @@ final class IsolatedCopyTest extends ScriptedCluster {
             .node()
             .transactions()
             .submit(createOneShot(createId(), 2_000, first.read()));
-    while (!read.isDone()) {
+    return waitForCopy(read);
+  }
+
+  private <T> T waitForCopy(CompletableFuture<T> future) {
+    while (!future.isDone()) {
       world.runFor(STEP_MS);
       copyWorld.runFor(STEP_MS);
     }
-    return read.join();
+    return future.join();
   }
 
   /** Makes the copy the former directories, beside the stopped {@code unmoved} nodes. */

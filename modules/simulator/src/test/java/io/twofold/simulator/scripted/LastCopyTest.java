@@ -159,7 +159,7 @@ final class LastCopyTest extends RecoverableCluster {
     }
     rowHosts.forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
     rowHosts.forEach(host -> rebootOnImage(host, images.get(host.id() - 3)));
-    // The gap must outlast a restart.
+
     rowHosts.forEach(host -> host.machine().restart(CrashMode.PROCESS_KILL));
     world.runFor(5_000);
 
@@ -169,12 +169,12 @@ final class LastCopyTest extends RecoverableCluster {
     world.runFor(5_000);
     assertThat(tryReadCounts(first, document)).isEmpty();
     assertThat(tryReadCounts(document)).containsExactly(1L);
-    assertThat(getWarnings(getGateway(), first.shard())).contains("resumed on older copies");
+    assertThat(getWarnings(getGateway(), first.shard())).contains("is an older copy");
 
     rowHosts.forEach(host -> host.machine().restart(CrashMode.POWER_LOSS));
     world.runFor(5_000);
     assertThat(tryReadCounts(first, document)).isEmpty();
-    assertThat(salvageWithout()).anyMatch(loss -> loss.contains("lacks the committed"));
+    assertThat(salvageWithout()).anyMatch(loss -> loss.contains("row-0: the entries after"));
     assertThat(countBackedUpRows()).isEqualTo(2);
   }
 
@@ -225,8 +225,8 @@ final class LastCopyTest extends RecoverableCluster {
     world.runFor(5_000);
 
     assertThat(tryReadCounts(first, document)).isEmpty();
-    assertThat(getWarnings(getGateway(), COORDINATOR))
-        .contains("node-0: stopped", "node-1: stopped");
+    assertThat(hosts)
+        .allMatch(host -> getNodeWarnings(host, host).matches("stopped: .* has lost a commit.*"));
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.Cancellable;
+import io.twofold.runtime.Feature;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulator.Host;
 import io.twofold.transaction.ParticipantRequest;
@@ -27,10 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
-/** A shard that has resumed without proof compares its log with answers that arrive under load. */
+/** The records of a lost commit reach a shard that has no proof early, late or never. */
 final class LateAnswerTest extends RecoverableCluster {
   /** The kinds of Raft's append and of a snapshot's chunk. */
   private static final Set<Integer> DATA_MESSAGE_KINDS = Set.of(0, 6);
@@ -115,7 +114,8 @@ final class LateAnswerTest extends RecoverableCluster {
     stopCoordinator();
     lostCommits.cancel();
     oldHosts.forEach(host -> rebootOnImage(host, images.get(oldHosts.indexOf(host))));
-    assertThat(readOn(runningCoordinator, document)).isEmpty();
+    // Every record of the commit is unreachable, and so is its other part.
+    assertThat(readOn(runningCoordinator, first, document)).isEmpty();
     commitOn(runningCoordinator, otherDocument);
 
     startAllNodes();
@@ -204,7 +204,7 @@ final class LateAnswerTest extends RecoverableCluster {
   }
 
   @ParameterizedTest
-  @CsvSource({"7, 8", "6, 2"})
+  @CsvSource({"8, 8", "7, 8", "6, 2"})
   void powerLossLeavesNoAttemptWaitingForAShardThatItDidNotWrite(
       int clusterVersion, int voterCount) {
     documentShardCount = voterCount;
@@ -227,6 +227,12 @@ final class LateAnswerTest extends RecoverableCluster {
         .forEach(host -> host.machine().start());
     world.runFor(10_000);
 
+    if (!Feature.RESTART_EPOCHS.isEnabledAt(clusterVersion)) {
+      // Without an epoch, nothing would compare the shards with a member that returns later.
+      assertThat(tryReadCounts(documents)).isEmpty();
+      startAllNodes();
+      world.runFor(5_000);
+    }
     assertThat(tryReadCounts(documents)).hasSize(voterCount).containsOnly(0L);
   }
 
@@ -234,7 +240,7 @@ final class LateAnswerTest extends RecoverableCluster {
   void failoverAbortsAnAttemptThatBeganAfterThePowerLossWithoutItsOtherVoters() {
     startCluster(StoreKind.ROWS);
     Tally document = createTallyInOtherStore();
-    // One member stays down, so the coordinator shard keeps its term gaps.
+
     getHost(8).machine().crash(CrashMode.POWER_LOSS);
     cluster.hosts().subList(0, 3).forEach(host -> host.machine().restart(CrashMode.POWER_LOSS));
     world.runFor(10_000);
@@ -265,9 +271,6 @@ final class LateAnswerTest extends RecoverableCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "history6-1: a shard that has answered receives the lost position later",
-      withExceptions = MultipleFailuresError.class)
   void oldImagesServeNoHalfTransactionWhoseCommitReachesTheOtherVoterLater() {
     startWithDisjointCoordinators();
     Tally document = createTallyInOtherStore();
@@ -316,13 +319,16 @@ final class LateAnswerTest extends RecoverableCluster {
   }
 
   @Test
-  void currentDisksCompleteTheCommitThatOldImagesLeftPrepared() {
+  void commitThatOldImagesHaveAbortedIsReportedAsLostOnceTheCurrentDisksReturn() {
     startWithDisjointCoordinators();
     Tally document = createTallyInOtherStore();
 
     runOldImagesAfterCommit(document, first);
 
-    assertThat(readOn(runningCoordinator, first, document)).containsExactly(1L, 1L);
+    assertThat(readOn(runningCoordinator, first, document)).isEmpty();
+    assertThat(readOn(runningCoordinator, document)).isEmpty();
+    assertThat(salvageWithout())
+        .anyMatch(loss -> loss.contains(stoppedCoordinator + " has lost a commit"));
   }
 
   @Test
@@ -362,19 +368,18 @@ final class LateAnswerTest extends RecoverableCluster {
     List<Host.Image> images = oldHosts.stream().map(Host::takeImage).toList();
     commitOn(stoppedCoordinator, first);
     world.runFor(300);
-    cluster.hosts().subList(6, 9).forEach(host -> host.machine().crash(CrashMode.PROCESS_KILL));
     stopCoordinator();
     List<Host.Image> currentImages = oldHosts.stream().map(Host::takeImage).toList();
     oldHosts.forEach(host -> rebootOnImage(host, images.get(oldHosts.indexOf(host))));
-    startAllNodes();
-    world.runFor(3_000);
-    assertThat(readOn(runningCoordinator, first)).isEmpty();
+    assertThat(readOn(stoppedCoordinator, first)).isEmpty();
+    assertThat(readOn(runningCoordinator, first)).containsExactly(1L);
 
     stopAllNodes();
     oldHosts.forEach(host -> host.restoreImage(currentImages.get(oldHosts.indexOf(host))));
     startAllNodes();
     world.runFor(10_000);
 
+    assertThat(readOn(stoppedCoordinator, first)).containsExactly(1L);
     assertThat(readOn(runningCoordinator, first)).containsExactly(1L);
   }
 

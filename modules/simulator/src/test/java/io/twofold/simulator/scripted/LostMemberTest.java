@@ -19,8 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The founders start on images from before a node was added, and that node reaches them later. */
 final class LostMemberTest extends RecoverableCluster {
@@ -118,9 +116,6 @@ final class LostMemberTest extends RecoverableCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "repairs10-1: the images lack no member once they have added it themselves",
-      withExceptions = MultipleFailuresError.class)
   void imagesThatAddTheMemberBeforeItsReturnStop() {
     connectMemberThatImagesHaveAdded();
 
@@ -164,9 +159,6 @@ final class LostMemberTest extends RecoverableCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node that only the images have added proves a lost member to the current disks",
-      withExceptions = MultipleFailuresError.class)
   void nodeThatTheImagesHaveAddedDoesNotStopTheCurrentDisks() {
     runImagesWithoutMember(false);
     ClusterChange.NewNode added = cluster.startJoiningHost(ALL_ROLES).config().toNewNode();
@@ -181,15 +173,18 @@ final class LostMemberTest extends RecoverableCluster {
 
   /** The cluster may be the original, and the member that of a copy. */
   @Test
-  void stopForAnOlderCopyNamesTheMemberAndEndsWithARestartWithoutIt() {
+  void stopForAnOlderCopyNamesTheMemberAndEndsOnlyWithItsExpulsion() {
     runImagesWithoutMember(false);
     createCollections(30);
     connectMember(false);
-    assertThat(getNodeWarnings(getHost(0), getHost(0))).contains("lacks the members [node-3]");
+    assertThat(getNodeWarnings(getHost(0), getHost(0))).contains("the records of node 3");
 
     stopAllNodes();
+    FOUNDER_IDS.forEach(nodeId -> getHost(nodeId).setClusterConfig(cluster.config()));
     FOUNDER_IDS.forEach(nodeId -> getHost(nodeId).machine().start());
     world.runFor(10_000);
+    assertThat(tryReadCounts(first)).isEmpty();
+    recoverWithout(getHost(3));
 
     assertThat(tryReadCounts(first)).containsExactly(0L);
   }
@@ -205,9 +200,6 @@ final class LostMemberTest extends RecoverableCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "repairs10-1: a recovery asks only the members of the newest metadata",
-      withExceptions = MultipleFailuresError.class)
   void imagesThatPassedTheVersionOfTheMemberCanBeSalvaged() {
     runImagesWithoutMember(false);
     createCollections(30);
@@ -248,9 +240,6 @@ final class LostMemberTest extends RecoverableCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "repairs10-4: a node accepts the notice of a loss from a former holder",
-      withExceptions = MultipleFailuresError.class)
   void imagesThatKnowOneCurrentNodeDoNotStopIt() {
     connectDrainedImagesThatKnowOneCurrentNode();
 
@@ -259,9 +248,6 @@ final class LostMemberTest extends RecoverableCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "last9-1: the metadata shard has moved, so no leader lacks a member",
-      withExceptions = MultipleFailuresError.class)
   void imagesOfStoreNodesStopWhenTheLaterCoordinatorsReturn() {
     startCluster(StoreKind.ROWS);
     List<Host.Image> images = takeImages(9);
@@ -280,9 +266,6 @@ final class LostMemberTest extends RecoverableCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no node compares the catalog of the metadata shard with that of a copy",
-      withExceptions = MultipleFailuresError.class)
   void imagesThatLackOnlyASchemaChangeStop() {
     startCluster(StoreKind.ROWS);
     cluster.waitUntilSettled();

@@ -337,17 +337,13 @@ final class OutdatedDirectoryTest extends RecoverableCluster {
   }
 
   @Test
-  void firstCommitAfterAnImageIsStoredByAPeerBeforeTheNextHeartbeat() {
+  void imageFromAnEarlierStartIsRefusedAlthoughNoOtherNodeTookPartInTheCommit() {
     nodeRoles = List.of(List.of(Role.COORDINATOR, Role.ROW), List.of(Role.DOCUMENT));
     replicationFactor = 1;
     startCluster(StoreKind.ROWS);
-    // A new coordinator leader logs entries of its own for about a second.
-    world.runFor(3_000);
-    waitUntilCaptured(
-        network.record(
-            matchSender(getHost(1))
-                .and(envelope -> envelope.address() == Endpoint.FIRST_NODE_ADDRESS)));
     Host.Image image = getHost(0).takeImage();
+    getHost(0).machine().restart(CrashMode.PROCESS_KILL);
+    world.runFor(3_000);
     commit(first.increment());
 
     getHost(1).machine().restart(CrashMode.POWER_LOSS);

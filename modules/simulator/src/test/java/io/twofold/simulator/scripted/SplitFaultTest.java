@@ -86,9 +86,6 @@ final class SplitFaultTest extends SplittableCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the other shards count the child as uncompared until its nodes answer again",
-      withExceptions = AssertionError.class)
   void splitRefusesNoTransactionWhileAMemberIsDownSinceAPowerLoss() {
     nodeRoles = new ArrayList<>(nodeRoles);
     nodeRoles.addAll(Collections.nCopies(4, List.of(Role.COORDINATOR)));

@@ -175,12 +175,6 @@ public final class ShardViews implements LeaderService {
     if (store == null || (shard.role() == Role.COORDINATOR && coordinators.apply(shard) == null)) {
       throw ShardResponse.createError(ErrorCode.UNAVAILABLE, shard, "its leader is changing");
     }
-    if (!store.isComparedWithAllShards()) {
-      throw ShardResponse.createError(
-          ErrorCode.UNAVAILABLE,
-          shard,
-          "it waits for other shards to confirm that it has lost nothing");
-    }
     return store;
   }
 

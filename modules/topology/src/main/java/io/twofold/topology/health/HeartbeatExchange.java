@@ -9,6 +9,7 @@ import io.twofold.runtime.UrgentHandler;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.Member;
 import io.twofold.topology.metadata.MetadataCache;
+import io.twofold.topology.restart.RestartMember;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -28,6 +29,7 @@ public final class HeartbeatExchange {
   private final LongFunction<Heartbeat> heartbeatFactory;
   private final IntPredicate isExpelled;
   private final BooleanSupplier isSalvaged;
+  private final RestartMember restartMember;
   private long incarnation;
   private boolean isHeartbeatQueued;
 
@@ -39,7 +41,9 @@ public final class HeartbeatExchange {
       MetadataCache cache,
       LongFunction<Heartbeat> heartbeatFactory,
       IntPredicate isExpelled,
-      BooleanSupplier isSalvaged) {
+      BooleanSupplier isSalvaged,
+      RestartMember restartMember) {
+    this.restartMember = restartMember;
     this.loop = loop;
     this.peers = peers;
     this.leaders = leaders;
@@ -68,8 +72,17 @@ public final class HeartbeatExchange {
   /**
    * Returns false for a removed node, whose terms and versions may belong to a divergent history.
    */
-  public boolean isTrusted(int nodeId) {
+  public boolean isAdmitted(int nodeId) {
     return !cache.getMetadata().listRemovedNodeIds().contains(nodeId) && !isExpelled.test(nodeId);
+  }
+
+  /** Like {@link #isAdmitted}, but only a node in a revoked restart epoch trusts another one. */
+  public boolean isTrusted(int nodeId) {
+    return isAdmitted(nodeId) && (!restartMember.isPeerRevoked(nodeId) || isRevoked());
+  }
+
+  private boolean isRevoked() {
+    return restartMember.findRevocation().isPresent();
   }
 
   private void sendHeartbeat() {
@@ -106,7 +119,8 @@ public final class HeartbeatExchange {
     peers.onHeartbeat(senderNodeId, heartbeat);
     if (isTrusted(senderNodeId)) {
       for (Heartbeat.Leadership leadership : heartbeat.leaderships()) {
-        if (!isFormerHolder(senderNodeId, heartbeat, leadership.shard())) {
+        // A revoked node has another history, and must send the shards nothing.
+        if (!isRevoked() && !isFormerHolder(senderNodeId, heartbeat, leadership.shard())) {
           leaders.onAnnouncement(senderNodeId, leadership);
         }
       }

@@ -77,6 +77,15 @@ public final class LeaderDirectory implements ShardRouter {
     }
   }
 
+  /** Leaves every shard without a leader until its next announcement. */
+  public void forgetLeaders() {
+    shards.forEach(
+        shard ->
+            leaders.set(
+                shard.code(),
+                new Leader(NO_LEADER, getKnownTerm(shard), Availability.UNAVAILABLE)));
+  }
+
   public long getKnownTerm(ShardId shard) {
     return getLeader(shard).term;
   }

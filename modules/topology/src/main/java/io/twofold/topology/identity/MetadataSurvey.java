@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.NodeState;
 import io.twofold.model.ShardId;
+import io.twofold.replication.Dependencies;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.RpcClient;
@@ -13,6 +14,7 @@ import io.twofold.topology.NodeConfig;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.Member;
 import io.twofold.topology.metadata.MetadataCodec;
+import io.twofold.topology.recovery.ReplicaReport;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -41,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A new cluster awaits only its founders if the directory is known to be no copy.
  *
- * <p>The answers also carry {@link CommitWatermarks}, and serve the {@link RollbackDetector}.
+ * <p>The answers also serve the {@link RollbackDetector}.
  */
 public final class MetadataSurvey {
 
@@ -60,7 +63,7 @@ public final class MetadataSurvey {
   private final ClusterConfig config;
   private final int requestAddress;
   private final RpcClient client;
-  private final CommitWatermarks watermarks;
+
   private final IntPredicate isExpelled;
   private final Consumer<ClusterMetadata> observer;
 
@@ -75,10 +78,9 @@ public final class MetadataSurvey {
       ClusterConfig config,
       int requestAddress,
       int responseAddress,
-      CommitWatermarks watermarks,
       IntPredicate isExpelled,
       Consumer<ClusterMetadata> observer) {
-    this.watermarks = watermarks;
+
     this.isExpelled = isExpelled;
     this.observer = observer;
     this.loop = loop;
@@ -87,31 +89,45 @@ public final class MetadataSurvey {
     this.client = new RpcClient(loop, responseAddress);
   }
 
-  /**
-   * A node with an unreplicated shard gets its answer once {@code watermarkUpdater} has completed.
-   */
-  void listen(Supplier<Answer> localState, Supplier<CompletableFuture<?>> watermarkUpdater) {
+  /** {@code reportReader} serves the only replicas of release 0.7.0, which ask for positions. */
+  void listen(
+      BooleanSupplier mayAnswer,
+      Supplier<Answer> localState,
+      Supplier<CompletableFuture<List<ReplicaReport>>> reportReader) {
     RpcServer.register(
         loop,
         requestAddress,
         (request, responder) -> {
-          boolean needsDependencies = request.readBoolean();
+          boolean needsPositions = request.readBoolean();
           List<Long> digests = MetadataCodec.readDigests(request);
-          Runnable sendAnswer = () -> responder.accept(encodeAnswer(localState.get(), digests));
-          if (needsDependencies) {
-            var _ = watermarkUpdater.get().thenRun(() -> loop.execute(sendAnswer));
-          } else {
-            sendAnswer.run();
+          if (needsPositions) {
+            var _ =
+                reportReader
+                    .get()
+                    .thenAcceptAsync(
+                        reports ->
+                            responder.accept(encodeAnswer(localState.get(), digests, reports)),
+                        loop);
+          } else if (mayAnswer.getAsBoolean()) {
+            responder.accept(encodeAnswer(localState.get(), digests, List.of()));
           }
         });
   }
 
-  private Message encodeAnswer(Answer answer, List<Long> peerDigests) {
+  private Message encodeAnswer(Answer answer, List<Long> peerDigests, List<ReplicaReport> reports) {
     Message metadata = codec.encodeMetadata(answer.metadata, peerDigests);
+    Dependencies recorded = new Dependencies();
+    reports.forEach(report -> recorded.mergeChunks(report.dependencies()));
+    List<Integer> shardCodes =
+        answer.metadata.placement().keySet().stream()
+            .map(ShardId::code)
+            .filter(code -> recorded.getTerm(code) > 0)
+            .toList();
     return writer -> {
       metadata.encode(
           writer.writeBoolean(answer.holdsReplica).writeBoolean(answer.hasAwaitedContact));
-      watermarks.encode(writer);
+      writer.writeList(
+          shardCodes, (code, output) -> recorded.writePosition(code, output.writeVarint(code)));
     };
   }
 
@@ -133,9 +149,7 @@ public final class MetadataSurvey {
       client.call(
           nodeId,
           requestAddress,
-          writer ->
-              MetadataCodec.writeDigests(
-                  catalogs, writer.writeBoolean(metadata.hasUnreplicatedShard())),
+          writer -> MetadataCodec.writeDigests(catalogs, writer.writeBoolean(false)),
           CALL_TIMEOUT_MS,
           response -> {
             if (response != null) {
@@ -145,7 +159,7 @@ public final class MetadataSurvey {
                       response.readBoolean(),
                       requireNonNull(MetadataCodec.decodeMetadata(response, catalogs)));
               observer.accept(answer.metadata());
-              watermarks.mergePositions(response);
+
               answers.put(nodeId, answer.holdsReplica());
               if (answer.hasAwaitedContact()) {
                 hasPeerAwaitedContact = true;

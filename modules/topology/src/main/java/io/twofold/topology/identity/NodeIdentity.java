@@ -24,6 +24,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
@@ -69,6 +70,8 @@ public final class NodeIdentity {
   private final boolean isOriginalDirectory;
 
   private boolean isWorkerBusy;
+  private boolean isPresenting;
+  private RestartIdentity restartIdentity = new RestartIdentity(0, null, Map.of());
 
   private volatile boolean isRemoved;
   private volatile ClusterIdentity clusterIdentity;
@@ -110,7 +113,41 @@ public final class NodeIdentity {
     attributes.putAll(legacyUpgrade.readAttributes(clusterIdentity));
     restoreIds = new RestoreIds(runtime.disk());
     attributes.putAll(restoreIds.readAttributes());
-    runtime.setIdentity(clusterIdentity.toIdentity(attributes));
+  }
+
+  /** Called once all stored attributes are set, since a peer sees only those of its handshake. */
+  public void startPresenting() {
+    isPresenting = true;
+    presentIdentity();
+  }
+
+  /**
+   * Adds to the handshake, for as long as the recovery epoch has the id {@code rootId}.
+   *
+   * @param requirement null before the first restart epoch
+   */
+  public void presentRestartEpoch(
+      long rootId, @Nullable String requirement, Map<String, String> epochAttributes) {
+    RestartIdentity next = new RestartIdentity(rootId, requirement, epochAttributes);
+    if (!next.equals(restartIdentity)) {
+      restartIdentity = next;
+      presentIdentity();
+    }
+  }
+
+  private void presentIdentity() {
+    if (isPresenting) {
+      PeerIdentity own = clusterIdentity.toIdentity(attributes);
+      runtime.setIdentity(
+          restartIdentity.rootId() == getEpoch().id() ? restartIdentity.addTo(own) : own);
+    }
+  }
+
+  /** Restart epochs separate the nodes of one cluster, so the cluster identity ignores them. */
+  private Map<Integer, PeerIdentity> getPeerIdentities() {
+    Map<Integer, PeerIdentity> identities = new TreeMap<>(runtime.getPeerIdentities());
+    identities.replaceAll((_, peer) -> RestartIdentity.removeFrom(peer));
+    return identities;
   }
 
   public ClusterIdentity getClusterIdentity() {
@@ -151,7 +188,12 @@ public final class NodeIdentity {
 
   /** Returns whether a node has last presented this node's cluster identity. */
   public boolean matchesPeer(int nodeId) {
-    return findIdentity(nodeId).filter(clusterIdentity.toIdentity(Map.of())::matches).isPresent();
+    return findMatchingPeer(nodeId).isPresent();
+  }
+
+  /** Returns what a node has last presented, if that has this node's cluster identity. */
+  Optional<PeerIdentity> findMatchingPeer(int nodeId) {
+    return findIdentity(nodeId).filter(clusterIdentity.toIdentity(Map.of())::matches);
   }
 
   private boolean isExpelled() {
@@ -163,7 +205,7 @@ public final class NodeIdentity {
   /** A driver that fails may be the only holder of its epoch, and be expelled by another one. */
   private boolean isEpochSuperseded(ClusterIdentity identity, int nodeId) {
     return identity.epoch().number() > 0
-        && runtime.getPeerIdentities().entrySet().stream()
+        && getPeerIdentities().entrySet().stream()
             .anyMatch(
                 peer ->
                     !identity.epoch().expelledIds().contains(peer.getKey())
@@ -172,7 +214,7 @@ public final class NodeIdentity {
 
   private Stream<Epoch> streamLaterEpochs(IntPredicate isTrusted) {
     ClusterIdentity own = clusterIdentity;
-    return runtime.getPeerIdentities().entrySet().stream()
+    return getPeerIdentities().entrySet().stream()
         .flatMap(
             peer ->
                 own
@@ -196,8 +238,7 @@ public final class NodeIdentity {
           REMOVED_NODES_KEY,
           removedIds.stream().map(String::valueOf).collect(Collectors.joining(",")));
     }
-    runtime
-        .getPeerIdentities()
+    getPeerIdentities()
         .forEach(
             (peerId, peer) -> {
               if (isRemovedBy(peer)
@@ -230,9 +271,9 @@ public final class NodeIdentity {
     return listedIds != null && List.of(listedIds.split(",")).contains(Integer.toString(nodeId));
   }
 
-  private void presentAttribute(String key, String value) {
+  void presentAttribute(String key, String value) {
     if (!value.equals(attributes.put(key, value))) {
-      runtime.setIdentity(clusterIdentity.toIdentity(attributes));
+      presentIdentity();
     }
   }
 
@@ -260,7 +301,7 @@ public final class NodeIdentity {
       if (!offers.isEmpty()) {
         // A removed node neither rejoins nor bootstraps a second cluster.
         if (!isExpelled()
-            && runtime.getPeerIdentities().values().stream()
+            && getPeerIdentities().values().stream()
                 .noneMatch(
                     peer -> isRemovedBy(peer) && clusterIdentity.findAdoptable(peer).isPresent())) {
           chooseClusterIdentity(offers)
@@ -275,7 +316,7 @@ public final class NodeIdentity {
   }
 
   private List<ClusterIdentity> listOffers() {
-    return runtime.getPeerIdentities().entrySet().stream()
+    return getPeerIdentities().entrySet().stream()
         .flatMap(
             peer ->
                 clusterIdentity
@@ -294,7 +335,7 @@ public final class NodeIdentity {
   }
 
   private List<PeerIdentity> listMembers(ClusterIdentity offer) {
-    return runtime.getPeerIdentities().values().stream()
+    return getPeerIdentities().values().stream()
         .filter(
             peer ->
                 clusterIdentity
@@ -320,7 +361,7 @@ public final class NodeIdentity {
 
   /** An old disk learns of a finalization from its peers, even while the metadata has no leader. */
   private int findPeerRequiredVersion() {
-    return runtime.getPeerIdentities().values().stream()
+    return getPeerIdentities().values().stream()
         .filter(
             peer ->
                 peer.getVersionRange().min() > clusterIdentity.requiredVersion()
@@ -477,7 +518,7 @@ public final class NodeIdentity {
   }
 
   private List<Integer> listOfferingNodeIds(Predicate<ClusterIdentity> filter) {
-    return runtime.getPeerIdentities().entrySet().stream()
+    return getPeerIdentities().entrySet().stream()
         .filter(peer -> clusterIdentity.findAdoptable(peer.getValue()).filter(filter).isPresent())
         .map(Map.Entry::getKey)
         .toList();
@@ -486,7 +527,8 @@ public final class NodeIdentity {
   private Optional<PeerIdentity> findIdentity(int nodeId) {
     return nodeId == runtime.nodeId()
         ? Optional.of(clusterIdentity.toIdentity(attributes))
-        : Optional.ofNullable(runtime.getPeerIdentities().get(nodeId));
+        : Optional.ofNullable(runtime.getPeerIdentities().get(nodeId))
+            .map(RestartIdentity::removeFrom);
   }
 
   /**
@@ -503,7 +545,7 @@ public final class NodeIdentity {
                     findIdentity(nodeId).isPresent()
                         || offers.stream()
                             .allMatch(offer -> offer.epoch().expelledIds().contains(nodeId))
-                        || runtime.getPeerIdentities().values().stream()
+                        || getPeerIdentities().values().stream()
                             .filter(peer -> clusterIdentity.findAdoptable(peer).isPresent())
                             .allMatch(peer -> listsAsRemoved(peer, nodeId)));
     boolean trustsOnePeer =
@@ -596,7 +638,7 @@ public final class NodeIdentity {
               next.foundingId(),
               next.clusterVersion());
           clusterIdentity = next;
-          runtime.setIdentity(next.toIdentity(attributes));
+          presentIdentity();
         });
   }
 }

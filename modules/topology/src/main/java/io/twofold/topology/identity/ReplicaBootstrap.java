@@ -1,22 +1,21 @@
 package io.twofold.topology.identity;
 
-import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.raft.EpochCut;
 import io.twofold.raft.Expulsion;
 import io.twofold.raft.LogPosition;
+import io.twofold.raft.ReplicaStatus;
 import io.twofold.raft.RollbackCheck;
 import io.twofold.replication.Endpoint;
-import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.ProductVersions;
-import io.twofold.topology.health.PeerDirectory;
 import io.twofold.topology.metadata.MetadataCache;
-import io.twofold.topology.recovery.RecoverableReplicas;
-import io.twofold.topology.recovery.ReplicaReport;
+import io.twofold.topology.restart.PositionSurvey;
+import io.twofold.topology.restart.RestartEpochs;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -29,67 +28,59 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaBootstrap {
   private static final int SURVEY_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 6;
   private static final int SURVEY_RESPONSE_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 7;
-  private static final int WATERMARK_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 40;
 
   private final int nodeId;
   private final NodeIdentity identity;
   private final MetadataCache cache;
   private final MetadataSurvey survey;
-  private final CommitWatermarks watermarks;
-  private final OlderCopyDetector olderCopyDetector;
+
   private final RollbackDetector rollbackDetector;
-  private final DependencySurvey dependencySurvey;
-  private final CoordinatorLoss coordinatorLoss;
-  private CompletableFuture<List<ReplicaReport>> reportRead =
-      CompletableFuture.completedFuture(List.of());
+
+  private final StartHistory startHistory;
+  private final RestartEpochs epochs;
+  private final OnlyReplicas onlyReplicas;
+
   private volatile Supplier<@Nullable String> copyCheck = () -> null;
 
   public ReplicaBootstrap(
       NodeRuntime runtime,
       ClusterConfig config,
       NodeIdentity identity,
-      PeerDirectory peers,
+      RestartEpochs epochs,
       MetadataCache cache)
       throws IOException {
     this.nodeId = runtime.nodeId();
     this.identity = identity;
     this.cache = cache;
-    dependencySurvey = new DependencySurvey(runtime.loops().getFirst(), peers);
-    coordinatorLoss =
-        new CoordinatorLoss(runtime, () -> cache.getMetadata().listCurrentMemberIds());
-    watermarks = new CommitWatermarks(runtime, WATERMARK_ADDRESS);
+    this.epochs = epochs;
+    onlyReplicas = new OnlyReplicas(nodeId, epochs);
+    startHistory =
+        new StartHistory(runtime, identity, () -> cache.getMetadata().listCurrentMemberIds());
+
     survey =
         new MetadataSurvey(
             runtime.loops().getFirst(),
             config,
             SURVEY_ADDRESS,
             SURVEY_RESPONSE_ADDRESS,
-            watermarks,
             peerId -> identity.getEpoch().expelledIds().contains(peerId),
             cache::adoptIfNewer);
-    olderCopyDetector = new OlderCopyDetector(nodeId, watermarks);
-    rollbackDetector = new RollbackDetector(nodeId, survey, olderCopyDetector, cache::getMetadata);
+
+    rollbackDetector = new RollbackDetector(nodeId, survey, cache::getMetadata);
   }
 
-  /** Answers the surveys of peers, and takes the watermarks of those that are trusted. */
-  public void start(
-      IntPredicate isTrusted, BooleanSupplier hasMetadataReplica, RecoverableReplicas replicas) {
-    watermarks.listen(isTrusted);
-    coordinatorLoss.listen(isTrusted);
+  /** Answers the surveys of peers, and remembers the starts of those that are trusted. */
+  public void start(IntPredicate isTrusted, BooleanSupplier hasMetadataReplica) {
+    startHistory.listen(isTrusted);
     survey.listen(
+        () -> epochs.getMember().findRevocation().isEmpty(),
         () ->
             new MetadataSurvey.Answer(
                 hasMetadataReplica.getAsBoolean(),
                 (cache.isCurrent() || !rollbackDetector.isAwaitingContact())
                     && !identity.isRemoved(),
                 cache.getMetadata()),
-        () ->
-            readReports(replicas)
-                .thenAccept(
-                    reports ->
-                        watermarks.mergeDependencies(
-                            RecordedPositions.of(reports).toBytes(), cache.getMetadata())));
-    dependencySurvey.listen(() -> readReports(replicas));
+        epochs.getSurvey()::readReports);
   }
 
   /**
@@ -101,15 +92,26 @@ public final class ReplicaBootstrap {
     copyCheck = check;
   }
 
-  /** Returns the reason of {@link #setCopyCheck}, or null. Thread-safe. */
+  /** Returns why another directory may have later commits of this node, or null. Thread-safe. */
   public @Nullable String findCopySuspicion() {
-    return copyCheck.get();
+    return startHistory.lacksStart() ? startHistory.findWaitReason() : copyCheck.get();
+  }
+
+  /** Returns whether a peer has recorded a start of this node that the directory lacks (R300). */
+  public boolean lacksStart() {
+    return startHistory.findWaitReason() != null;
   }
 
   public void onHeartbeatInterval() {
+    startHistory.onHeartbeatInterval(arePlacedReplicasActive(), epochs.isAnyProbeWaived());
     rollbackDetector.onHeartbeatInterval();
-    dependencySurvey.onHeartbeatInterval();
-    watermarks.onHeartbeatInterval(cache.getMetadata());
+  }
+
+  private boolean arePlacedReplicasActive() {
+    return cache.isCurrent()
+        && cache.getMetadata().placement().entrySet().stream()
+            .filter(entry -> entry.getValue().replicas().contains(nodeId))
+            .allMatch(entry -> epochs.findStatus(entry.getKey()) instanceof ReplicaStatus.Active);
   }
 
   /**
@@ -127,101 +129,14 @@ public final class ReplicaBootstrap {
     return isNeeded;
   }
 
-  public CoordinatorLoss getCoordinatorLoss() {
-    return coordinatorLoss;
-  }
-
-  public OlderCopyDetector getOlderCopyDetector() {
-    return olderCopyDetector;
-  }
-
-  /**
-   * Returns the check for this node's replica of {@code shard}, which runs on {@code replicaLoop}.
-   */
-  public RollbackCheck createRollbackCheck(ShardId shard, EventLoop replicaLoop) {
-    olderCopyDetector.onReplicaStarting(shard);
-    return new RollbackCheck() {
-      private long surveyStartMs;
-
-      @Override
-      public Expulsion getExpulsion() {
-        return identity.getEpoch().getExpulsion(shard, nodeId);
-      }
-
-      @Override
-      public void onOpened(StoredReplica replica) {
-        olderCopyDetector.recordReplica(shard, replica);
-        onResumed();
-      }
-
-      @Override
-      public void onResumed() {
-        surveyStartMs = dependencySurvey.getOldestValidTimeMs();
-      }
-
-      @Override
-      public Evidence collectEvidence() {
-        return dependencySurvey.collectEvidence(
-            shard, surveyStartMs, cache.getMetadata(), cache.isCurrent());
-      }
-
-      @Override
-      public void onCommitLost(LogPosition position) {
-        olderCopyDetector.recordLostPosition(shard, position);
-        if (shard.role() == Role.COORDINATOR) {
-          coordinatorLoss.onLocalLoss(shard);
-        }
-      }
-
-      @Override
-      public boolean isSalvaged() {
-        return identity.getEpoch().isSalvaged();
-      }
-
-      @Override
-      public @Nullable String findWaitReason(StoredReplica replica) {
-        String stopReason = findStopReason();
-        return stopReason != null
-            ? stopReason
-            : rollbackDetector.findWaitReason(shard, replica, cache.isCurrent());
-      }
-
-      @Override
-      public @Nullable String findFloorWaitReason(LogPosition newest, boolean isRecent) {
-        if (isRecent
-            && shard.role() == Role.COORDINATOR
-            && dependencySurvey.hasRecordedTermAfter(shard, newest.term())) {
-          coordinatorLoss.onUnknownTerm(shard);
-        }
-        String reason =
-            dependencySurvey.findWaitReason(shard, newest, surveyStartMs, cache.getMetadata());
-        return reason == null ? findCopySuspicion() : reason;
-      }
-
-      @Override
-      public @Nullable String findJoinWaitReason() {
-        return olderCopyDetector.findJoinWaitReason(shard, cache.isCurrent(), cache.getMetadata());
-      }
-
-      @Override
-      public void onUnreplicatedCommit(LogPosition position) {
-        olderCopyDetector.onLocalCommit(shard);
-        watermarks.announcePosition(shard, position, replicaLoop, cache.getMetadata());
-      }
-    };
+  /** Returns the check for this node's replica of {@code shard}. */
+  public RollbackCheck createRollbackCheck(ShardId shard) {
+    return new ShardCheck(shard);
   }
 
   /** Returns why this node's replicas must stop, according to its peers, or null. */
   public @Nullable String findStopReason() {
-    if (identity.isRemoved()) {
-      return "this node was removed from the cluster";
-    }
-    return identity.getEpoch().isSalvaged() ? null : olderCopyDetector.getStopReason();
-  }
-
-  /** Reports the term and commit index of a shard's only voter, for {@link #findStopReason}. */
-  public void checkLeaderPosition(ShardId shard, LogPosition position) {
-    olderCopyDetector.checkLeaderPosition(shard, position);
+    return identity.isRemoved() ? "this node was removed from the cluster" : null;
   }
 
   /** Returns whether a new replica of the metadata shard is safe. Called on the first loop. */
@@ -262,11 +177,100 @@ public final class ReplicaBootstrap {
         : cache.isCurrent() && !cache.getMetadata().state().createdShards().contains(shard);
   }
 
-  /** Reads the positions in this node's logs (R39). Concurrent surveys share a read. */
-  private CompletableFuture<List<ReplicaReport>> readReports(RecoverableReplicas replicas) {
-    if (reportRead.isDone()) {
-      reportRead = replicas.describeReplicas();
+  private final class ShardCheck implements RollbackCheck {
+    private final ShardId shard;
+    private final PositionSurvey positions = epochs.getSurvey();
+    private long surveyStartMs;
+    private boolean isOnlyVoter;
+
+    ShardCheck(ShardId shard) {
+      this.shard = shard;
     }
-    return reportRead;
+
+    @Override
+    public Expulsion getExpulsion() {
+      return identity.getEpoch().getExpulsion(shard, nodeId);
+    }
+
+    @Override
+    public boolean isSalvaged() {
+      return identity.getEpoch().isSalvaged();
+    }
+
+    @Override
+    public void onOpened(StoredReplica replica) {
+      onlyReplicas.recordLogEnd(shard, replica.last());
+    }
+
+    @Override
+    public void onStatusChanged(ReplicaStatus status) {
+      if (status instanceof ReplicaStatus.Probing
+          && !(epochs.findStatus(shard) instanceof ReplicaStatus.AwaitingEpoch)) {
+        surveyStartMs = positions.getUptimeMs();
+      }
+      epochs.onStatusChanged(shard, status);
+    }
+
+    @Override
+    public boolean refutesSyncMarker() {
+      return startHistory.lacksStart();
+    }
+
+    @Override
+    public @Nullable EpochCut findLatestCut() {
+      return epochs.getMember().findLatestCut(shard);
+    }
+
+    @Override
+    public boolean storesEpochs() {
+      return shard.equals(ShardId.METADATA);
+    }
+
+    @Override
+    public @Nullable String findWaitReason(StoredReplica replica) {
+      isOnlyVoter = replica.isOnlyVoter();
+      onlyReplicas.recordLogEnd(shard, replica.last());
+      String stopReason = findStopReason();
+      return stopReason != null
+          ? stopReason
+          : rollbackDetector.findWaitReason(shard, replica, cache.isCurrent());
+    }
+
+    @Override
+    public @Nullable String findResumeWaitReason(LogPosition newest, boolean awaitsAllMembers) {
+      List<Integer> awaitedIds = positions.listAwaitedNodeIds(surveyStartMs, awaitsAllMembers);
+      return Optional.ofNullable(positions.findLoss(shard, newest))
+          .or(() -> Optional.ofNullable(startHistory.findWaitReason()))
+          .or(
+              () ->
+                  Optional.of(awaitedIds)
+                      .filter(ids -> !ids.isEmpty())
+                      .map(
+                          "waiting for nodes %s to confirm that this disk has lost nothing"
+                              ::formatted))
+          .or(() -> Optional.ofNullable(storesEpochs() ? positions.findMetadataLoss() : null))
+          .or(
+              () ->
+                  Optional.ofNullable(
+                      isOnlyVoter ? onlyReplicas.findLoss(cache.getMetadata()) : null))
+          .orElseGet(copyCheck);
+    }
+
+    @Override
+    public void onLogsCompared(List<LogPosition> logEnds) {
+      epochs.getMember().compareLogsWithCuts(shard, logEnds);
+    }
+
+    @Override
+    public @Nullable List<LogPosition> listAllRecordedPositions() {
+      return positions.listAwaitedNodeIds(surveyStartMs, true).isEmpty()
+          ? positions.listRecordedPositions(shard)
+          : null;
+    }
+
+    @Override
+    public @Nullable String findJoinWaitReason() {
+      return onlyReplicas.findJoinWaitReason(shard, cache.isCurrent(), cache.getMetadata());
+    }
   }
 }

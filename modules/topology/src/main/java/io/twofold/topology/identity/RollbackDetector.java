@@ -23,7 +23,7 @@ public final class RollbackDetector {
 
   private final int nodeId;
   private final MetadataSurvey survey;
-  private final OlderCopyDetector olderCopyDetector;
+
   private final Supplier<ClusterMetadata> newestMetadata;
 
   /** Counted in heartbeat intervals, so that a pause does not use up the timeout. */
@@ -32,13 +32,11 @@ public final class RollbackDetector {
   private final AtomicBoolean needsAnswers = new AtomicBoolean();
 
   public RollbackDetector(
-      int nodeId,
-      MetadataSurvey survey,
-      OlderCopyDetector olderCopyDetector,
-      Supplier<ClusterMetadata> newestMetadata) {
+      int nodeId, MetadataSurvey survey, Supplier<ClusterMetadata> newestMetadata) {
+
     this.nodeId = nodeId;
     this.survey = survey;
-    this.olderCopyDetector = olderCopyDetector;
+
     this.newestMetadata = newestMetadata;
   }
 
@@ -69,16 +67,7 @@ public final class RollbackDetector {
       }
     }
     if (reason == null && replica.isOnlyVoter()) {
-      reason = olderCopyDetector.findWaitReason(shard, replica, metadata);
-      if (reason == null) {
-        reason = findSilenceReason(replica, metadata, isMetadataCurrent, silentNodes);
-      }
-      if (reason == null && !replica.isProvenIntact() && !answeredIds.contains(nodeId)) {
-        reason = "reading the positions that the other shards of this data directory have recorded";
-      }
-      if (reason == null) {
-        olderCopyDetector.acceptDirectory();
-      }
+      reason = findSilenceReason(replica, metadata, isMetadataCurrent, silentNodes);
     }
     if (reason != null) {
       needsAnswers.set(true);
@@ -109,9 +98,9 @@ public final class RollbackDetector {
   }
 
   /**
-   * Awaits the nodes that may have higher watermarks. Metadata that is not current may be as old as
-   * the disk, and so excludes none. With a sync marker only a run on another host can be newer, so
-   * silent nodes merely delay.
+   * Awaits the nodes that may have recorded later positions. Metadata that is not current may be as
+   * old as the disk, and so excludes none. With a sync marker only a run on another host can be
+   * newer, so silent nodes merely delay.
    */
   private @Nullable String findSilenceReason(
       StoredReplica replica,

@@ -1,12 +1,9 @@
 package io.twofold.topology.metadata;
 
-import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.topology.health.LeaderDirectory;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a node's {@link MetadataCopy} current, from the metadata shard and from any peer with a
@@ -36,9 +33,6 @@ public final class MetadataCache {
   private boolean hasRequestedCopy;
   private volatile boolean isCurrent;
 
-  /** Not stored, so that a node of a copied cluster cannot stop the original for good. */
-  private volatile @Nullable ClusterMetadata divergentCopy;
-
   public MetadataCache(
       NodeRuntime runtime, LeaderDirectory leaders, ClusterMetadata initial, Observer observer) {
     this.loop = runtime.loops().getFirst();
@@ -50,7 +44,7 @@ public final class MetadataCache {
   }
 
   public void start() {
-    exchange.listen(this::onPeerCopy);
+    exchange.listen(this::adoptIfNewer);
     observer.onChanged();
     confirmMetadata();
   }
@@ -80,46 +74,12 @@ public final class MetadataCache {
     hasRequestedCopy = false;
   }
 
-  /**
-   * Asks a peer for its copy if that is newer, at most once in a heartbeat interval. Also asks a
-   * node that has a copy and is no member, since the shard may have lost its addition.
-   */
+  /** Asks a peer for its copy if that is newer, at most once in a heartbeat interval. */
   public void onPeerVersion(int nodeId, long version) {
-    if (version > getMetadata().version()) {
-      if (!hasRequestedCopy) {
-        hasRequestedCopy = true;
-        exchange.requestCopy(nodeId);
-      }
-    } else if (version > 0 && !getMetadata().hasMember(nodeId)) {
+    if (version > getMetadata().version() && !hasRequestedCopy) {
+      hasRequestedCopy = true;
       exchange.requestCopy(nodeId);
     }
-  }
-
-  /**
-   * Returns the last copy from another history that a peer has sent, if it has a member that this
-   * node's still lacks. Thread-safe.
-   */
-  public Optional<ClusterMetadata> findDivergentCopy() {
-    return Optional.ofNullable(divergentCopy).filter(getMetadata()::lacksMemberOf);
-  }
-
-  private void onPeerCopy(ClusterMetadata peerCopy) {
-    if (showsLostMember(peerCopy)) {
-      divergentCopy = peerCopy;
-    }
-    adoptIfNewer(peerCopy);
-  }
-
-  /**
-   * A newer copy that lacks a member too is never adopted. It counts only on its own holders of the
-   * metadata shard, since it may be from images of drained nodes.
-   */
-  private boolean showsLostMember(ClusterMetadata peerCopy) {
-    ClusterMetadata own = getMetadata();
-    return own.lacksMemberOf(peerCopy)
-        && (peerCopy.version() <= own.version()
-            || (peerCopy.lacksMemberOf(own)
-                && !peerCopy.hasMovedFrom(ShardId.METADATA, loop.nodeId())));
   }
 
   public void adoptIfNewer(ClusterMetadata candidate) {

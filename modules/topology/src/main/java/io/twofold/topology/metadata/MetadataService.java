@@ -8,8 +8,8 @@ import io.twofold.runtime.Message;
 import io.twofold.runtime.RpcServer;
 import io.twofold.topology.split.SplitAttempt;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -31,43 +31,38 @@ public final class MetadataService {
 
   private final ToLongFunction<ShardId> leaderTerms;
   private final Consumer<ClusterMetadata> observer;
-  private final Predicate<ClusterMetadata> lacksKnownMember;
-  private volatile ClusterMetadata current;
+  private final BooleanSupplier isBlocked;
+  private ClusterMetadata current;
 
   private MetadataService(
       ReplicatedStore store,
       ToLongFunction<ShardId> leaderTerms,
       Consumer<ClusterMetadata> observer,
-      Predicate<ClusterMetadata> lacksKnownMember,
+      BooleanSupplier isBlocked,
       ClusterMetadata current) {
 
     this.observer = observer;
-    this.lacksKnownMember = lacksKnownMember;
+    this.isBlocked = isBlocked;
     this.leaderTerms = leaderTerms;
 
     this.store = store;
     this.current = current;
   }
 
-  /**
-   * {@code onStarted} gets the service once it has read the register. Proposals are ignored while
-   * {@code lacksKnownMember} holds for the register: this leader is then deposed, or the shard has
-   * lost a commit, which adding that member again would hide.
-   */
+  /** Proposals are ignored while {@code isBlocked} holds, and their senders repeat them. */
   public static void start(
       ReplicatedStore store,
       ClusterMetadata initial,
       @Nullable ClusterMetadata salvagedCopy,
       ToLongFunction<ShardId> leaderTerms,
       Consumer<ClusterMetadata> observer,
-      Predicate<ClusterMetadata> lacksKnownMember,
-      Consumer<MetadataService> onStarted) {
+      BooleanSupplier isBlocked) {
     loadMetadata(
         store,
         initial,
         stored -> {
           MetadataService service =
-              new MetadataService(store, leaderTerms, observer, lacksKnownMember, stored);
+              new MetadataService(store, leaderTerms, observer, isBlocked, stored);
           // A copy holds only committed versions, which the log of a salvaged shard may lack.
           if (salvagedCopy != null && salvagedCopy.version() > stored.version()) {
             service.commitMetadata(salvagedCopy);
@@ -75,21 +70,7 @@ public final class MetadataService {
           RpcServer.register(
               store.loop(), Endpoint.METADATA.getAddress(ShardId.METADATA), service::onRequest);
           observer.accept(stored);
-          onStarted.accept(service);
         });
-  }
-
-  /**
-   * Runs {@code onLoss} if the shard has lost the addition of a member of {@code copy}. A copy is
-   * committed, so a leader that is confirmed later must have its members. Thread-safe.
-   */
-  public void compareWithCopy(ClusterMetadata copy, Runnable onLoss) {
-    // The former replicas of a shard that has moved show nothing about the present ones.
-    if (!current.lacksMemberOf(copy)
-        || copy.hasMovedFrom(ShardId.METADATA, store.loop().nodeId())) {
-      return;
-    }
-    store.loop().execute(() -> store.confirmLeadership(onLoss));
   }
 
   private static void loadMetadata(
@@ -119,7 +100,7 @@ public final class MetadataService {
             ? MetadataCodec.decodeMetadata(
                 request, List.of(codec.describeCatalog(current.catalog())))
             : null;
-    if (proposal != null && lacksKnownMember.test(current)) {
+    if (proposal != null && isBlocked.getAsBoolean()) {
       return;
     }
     if (proposal != null && proposal.version() == current.version() + 1) {

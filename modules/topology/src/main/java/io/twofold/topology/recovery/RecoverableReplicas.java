@@ -10,6 +10,9 @@ public interface RecoverableReplicas {
   /** Stops every replica, or restarts them under the node's current epoch. */
   void setSuspended(boolean isSuspended);
 
+  /** Has each replica read its cut, before it handles a message of the new restart epoch. */
+  void onRestartEpochAdopted();
+
   /** Describes every replica on the node's disk. Completes on any thread. */
   CompletableFuture<List<ReplicaReport>> describeReplicas();
 

@@ -5,6 +5,7 @@ import io.twofold.raft.LogPosition;
 import io.twofold.raft.LogSummary;
 import io.twofold.replication.Dependencies;
 import io.twofold.runtime.Feature;
+import io.twofold.topology.StatusBuilder;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.placement.ShardPlacement;
 import java.util.ArrayList;
@@ -84,7 +85,14 @@ final class RecoveryCheck {
     }
     reports.forEach(
         (nodeId, report) ->
-            report.conflicts().forEach(text -> losses.add(nodeNames.apply(nodeId) + ": " + text)));
+            report
+                .conflicts()
+                .forEach(
+                    text ->
+                        losses.add(
+                            nodeNames.apply(nodeId)
+                                + ": "
+                                + StatusBuilder.replaceNodeIds(text, nodeNames))));
     return losses;
   }
 
@@ -189,7 +197,7 @@ final class RecoveryCheck {
         ? Optional.of(
             "the data directory of "
                 + name
-                + " comes from another host, user or witness_directory, or is older than what its host has synced")
+                + " comes from another host, user or witness_directory, or is older than what its host has synced or its peers have recorded")
         : Optional.empty();
   }
 

@@ -13,14 +13,15 @@ import io.twofold.runtime.RpcServer;
 import io.twofold.topology.health.LeaderDirectory;
 import io.twofold.topology.health.PeerDirectory;
 import io.twofold.topology.identity.NodeIdentity;
-import io.twofold.topology.identity.OlderCopyDetector;
 import io.twofold.topology.metadata.ClusterMetadata;
+import io.twofold.topology.restart.RestartMember;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,8 @@ public final class RecoveryMember {
   private final NodeIdentity identity;
   private final PeerDirectory peers;
   private final LeaderDirectory leaders;
-  private final OlderCopyDetector olderCopyDetector;
+  private final RestartMember restartMember;
+  private final BooleanSupplier lacksStart;
   private final Supplier<ClusterMetadata> metadata;
   private final AcceptedRequests accepted;
   private final RpcClient client;
@@ -58,14 +60,16 @@ public final class RecoveryMember {
       NodeIdentity identity,
       PeerDirectory peers,
       LeaderDirectory leaders,
-      OlderCopyDetector olderCopyDetector,
+      RestartMember restartMember,
+      BooleanSupplier lacksStart,
       Supplier<ClusterMetadata> metadata)
       throws IOException {
     this.loop = runtime.loops().getFirst();
     this.identity = identity;
     this.peers = peers;
     this.leaders = leaders;
-    this.olderCopyDetector = olderCopyDetector;
+    this.restartMember = restartMember;
+    this.lacksStart = lacksStart;
     this.metadata = metadata;
     this.accepted = new AcceptedRequests(runtime);
     this.client = new RpcClient(loop, INQUIRY_RESPONSE_ADDRESS);
@@ -147,15 +151,27 @@ public final class RecoveryMember {
     for (ShardId shard : metadata.get().placement().keySet()) {
       // A leader is announced only after it has committed the first entry of its term.
       known.recordPosition(shard.code(), leaders.getKnownTerm(shard), 0);
-      LogPosition watermark = olderCopyDetector.getWatermark(shard);
-      known.recordPosition(shard.code(), watermark.term(), watermark.index());
     }
-    List<String> conflicts =
-        reports.join().stream()
-            .flatMap(replica -> Stream.ofNullable(olderCopyDetector.findOverwrite(replica.shard())))
-            .toList();
+    List<String> conflicts = new ArrayList<>();
+    restartMember
+        .findRevocation()
+        .filter(revocation -> !request.expelledIds().contains(revocation.nodeId()))
+        .ifPresent(revocation -> conflicts.add(revocation.reason()));
+    for (ReplicaReport replica : reports.join()) {
+      LogPosition lost = replica.log().termGaps().lostPosition();
+      if (lost != null) {
+        conflicts.add(
+            "the data directory is an older copy: its log of %s lacks the committed %s"
+                .formatted(replica.shard(), lost));
+      }
+    }
     return new MemberAnswer.Report(
-        metadata.get().version(), known.toBytes(), conflicts, reports.join());
+        metadata.get().version(),
+        known.toBytes(),
+        conflicts,
+        lacksStart.getAsBoolean()
+            ? reports.join().stream().map(ReplicaReport::asMoved).toList()
+            : reports.join());
   }
 
   private String acceptOrDescribeRefusal(RecoveryRequest request, List<RecoveryRequest> undecided) {
@@ -195,9 +211,13 @@ public final class RecoveryMember {
         });
   }
 
-  private void updateSuspension() {
+  /** Suspends the replicas during a recovery and in a revoked restart epoch, or resumes them. */
+  public void updateSuspension() {
     boolean isSuspended =
-        !listUndecidedRequests().isEmpty() || findNextEpoch().isPresent() || divergence != null;
+        !listUndecidedRequests().isEmpty()
+            || findNextEpoch().isPresent()
+            || divergence != null
+            || restartMember.findRevocation().isPresent();
     if (isSuspended != (reports != null) && (isSuspended || !identity.isStoring())) {
       requireNonNull(replicas).setSuspended(isSuspended);
       reports = isSuspended ? replicas.describeReplicas() : null;

@@ -1,4 +1,4 @@
-package io.twofold.topology.identity;
+package io.twofold.topology.restart;
 
 import io.twofold.model.ShardId;
 import io.twofold.raft.LogPosition;
@@ -21,18 +21,12 @@ final class RecordedPositions implements Message {
 
   private final Map<Integer, NavigableMap<Long, LogPosition>> termsByShardCode = new TreeMap<>();
 
-  static RecordedPositions of(List<ReplicaReport> reports) {
-    RecordedPositions merged = new RecordedPositions();
-    reports.forEach(report -> merged.mergeChunks(report.dependencies()));
-    return merged;
-  }
-
   /**
-   * Like {@link #of}, but keeps only the term of a split's seal, which the metadata shard records
-   * (R91). It is the only position that may have committed after its term, and so may lie within
-   * the term gap of a deposed leader.
+   * Keeps only the term of a split's seal, which the metadata shard records (R91). It is the only
+   * position that may have committed after its term, and so may lie within the term gap of a
+   * deposed leader.
    */
-  static RecordedPositions ofWithoutSealIndexes(List<ReplicaReport> reports) {
+  static RecordedPositions of(List<ReplicaReport> reports) {
     RecordedPositions merged = new RecordedPositions();
     for (ReplicaReport report : reports) {
       boolean hasSeals = report.shard().equals(ShardId.METADATA);

@@ -1,0 +1,26 @@
+# The restart epoch
+
+**Problem.** A shard whose voters had all rebooted resumed first, and was compared with each member later, pair by pair. Every new path for a position needed another check: term gaps, an audit of coordinator logs, lists of other voters in each prepare, loss notices, watermarks. Seven known issues remained, and two of the checks ran for every message.
+
+**Decision.** Such a shard resumes only in a new epoch, which the metadata shard commits, and which each node checks once against all that it knows. Nodes of different epochs do not connect. [The rules](../docs/internals/old-disks.md#restart-epochs) follow a model of four shards, which had no violation in 36 million states and 500,000 random runs, and seven weakened variants that each failed.
+
+## What the model omitted
+
+It has one process for each shard. With Raft, these questions remained:
+
+| Question | First idea, and why it fails | Answer |
+|---|---|---|
+| When is a cut final? | "Most voters are unproven." A voter that is catching up acknowledges, so the leader commits beyond the cut, and an ordinary reboot would revoke the epoch. A frozen majority of one half of a joint configuration does not always block either. | Every voter must answer as frozen; the others are told to probe. A voter that is catching up counts toward the proof, so a quick rolling reboot takes no epoch. |
+| How does an unproven metadata shard commit its own epoch? | Let one voter decide. With one old disk it forgets that, and makes a sibling. | Its voters elect a leader without becoming recovered. All of them are frozen first, so any leader knows that it may commit only an epoch. |
+| Which own entries count? | The end of the log, as in the model. A former leader's uncommitted entries would revoke an epoch within the bound. | The commit index, and the log's last term. That missed current disks which had restarted, and so knew no commit index: a test read a lost commit as absent. Now a majority of logs beyond the cut also revokes. |
+| How are revoked nodes salvaged? | They keep their epoch, and then never reach the node with the record. | They suspend their replicas, forget all leaders, and present the epoch of the others. |
+| Can the stored epoch be older than the log? | One file. With a lost or restored volume, the log's positions would revoke a correct epoch. | One copy on each volume. |
+| What about a split's child? | It asks like any shard. Its inherited position arrives beyond the cut, and without a request it never became ready: 8 of 300 seeds. | An undecided child is a new group, and a decided one asks only once a voter has inherited. |
+| May a replica with a lost checkpoint ask? | Never, since its floor passes the cut. Groups of two then waited for ever: 4 of 600 seeds of `RandomFaultTest`. | It asks unless most voters are damaged. |
+
+## Costs
+
+- Each epoch reconnects all nodes, and needs the metadata shard.
+- Once old images have resumed, their presumed aborts are final, and the current disks no longer heal the cluster.
+- With `replicas: 1`, the watermarks are gone: an image from the node's last run can lack transactions that no other node took part in.
+- Before cluster version 8 an unproven shard awaits every member with a replica.

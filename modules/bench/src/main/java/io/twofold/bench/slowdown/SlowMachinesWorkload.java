@@ -11,6 +11,7 @@ import io.twofold.bench.workload.Workload;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ShardId;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -106,12 +107,13 @@ public final class SlowMachinesWorkload implements Workload {
     }
 
     synchronized Map<String, Object> summarize() {
-      return Map.of(
-          "healthy_p99_ms", healthy.getPercentileMs(99),
-          "slowed_p99_ms", slowed.getPercentileMs(99),
-          "last_half_p99_ms", lastHalf.getPercentileMs(99),
-          "leader_moves", moveCount,
-          "slow_nodes", List.copyOf(slowNodeNames));
+      Map<String, Object> figures = new LinkedHashMap<>();
+      figures.put("healthy_p99_ms", healthy.getPercentileMs(99));
+      figures.put("slowed_p99_ms", slowed.getPercentileMs(99));
+      figures.put("last_half_p99_ms", lastHalf.getPercentileMs(99));
+      figures.put("leader_moves", moveCount);
+      figures.put("slow_nodes", List.copyOf(slowNodeNames));
+      return figures;
     }
   }
 }

@@ -46,6 +46,20 @@ record LeaderBalancer(Voter leader, List<Voter> voters) {
   }
 
   /**
+   * Returns whether a follower may lead next, and so must be warm: the best successor, and a
+   * preferred leader that has recovered and awaits its trial.
+   */
+  boolean isSuccessor(int nodeId) {
+    List<Voter> successors = listSuccessors();
+    return successors.stream()
+        .filter(voter -> voter.nodeId == nodeId)
+        .anyMatch(
+            voter ->
+                voter.equals(successors.getFirst())
+                    || (voter.equals(voters.getFirst()) && !voter.isSlow));
+  }
+
+  /**
    * Returns the first voter that is preferred to the leader and ready, unless it is too busy.
    *
    * @param hasRoleMoves whether the plan is not yet balanced, since nodes still lead their old

@@ -91,12 +91,9 @@ public final class LeadershipPolicy {
     }
   }
 
-  /** Returns whether this replica is the follower that would get the shard from its leader. */
+  /** See {@link LeaderBalancer#isSuccessor}. */
   public boolean isSuccessor(RaftStatus status) {
-    return status.leaderNodeId() != loop.nodeId()
-        && createBalancer(status).listSuccessors().stream()
-            .limit(1)
-            .anyMatch(voter -> voter.nodeId() == loop.nodeId());
+    return createBalancer(status).isSuccessor(loop.nodeId());
   }
 
   /** Starts a handover if a voter is ready. Returns false if none is needed or none can succeed. */

@@ -155,7 +155,9 @@ public final class StatusCommand implements Callable<Integer> {
           node.httpPort(),
           status.shards().stream().filter(shard -> shard.replicas().contains(node.name())).count(),
           status.shards().stream().filter(shard -> node.name().equals(shard.leader())).count(),
-          node.commitLatencyMs() == 0 ? null : String.format(Locale.ROOT, "%.1f ms", node.commitLatencyMs()));
+          node.commitLatencyMs() == 0
+              ? null
+              : String.format(Locale.ROOT, "%.1f ms", node.commitLatencyMs()));
     }
     List<String> lines = new ArrayList<>(List.of(text.format(), ""));
     lines.add("cluster version: " + status.clusterVersion());

@@ -136,7 +136,7 @@ public final class LatencyMonitor {
             source.measurePendingSyncMs(),
             probes.values().stream().mapToLong(QueueProbe::getDelayMs).max().orElseThrow(),
             links.getSlowRoundTripMs()),
-        computeReferenceMs(),
+        computeReference(),
         isBackingOff);
     machineLatencyMs = detector.getMachineLatencyMs();
     LatencyReport report = detector.createReport(source.hasBusyLoop());
@@ -150,8 +150,8 @@ public final class LatencyMonitor {
     }
   }
 
-  /** Returns the lower median of the reachable peers that share a role, or infinity of none. */
-  private double computeReferenceMs() {
+  /** Returns the expected latencies of the reachable peers that share a role with this node. */
+  private SlownessDetector.Reference computeReference() {
     double[] latenciesMs =
         members.stream()
             .filter(member -> member.id() == loop.nodeId())
@@ -164,8 +164,9 @@ public final class LatencyMonitor {
             .sorted()
             .toArray();
     return latenciesMs.length == 0
-        ? Double.POSITIVE_INFINITY
-        : latenciesMs[(latenciesMs.length - 1) / 2];
+        ? SlownessDetector.Reference.NONE
+        : new SlownessDetector.Reference(
+            latenciesMs[(latenciesMs.length - 1) / 2], latenciesMs[latenciesMs.length / 2]);
   }
 
   private void onReport(int senderNodeId, LatencyReport report) {

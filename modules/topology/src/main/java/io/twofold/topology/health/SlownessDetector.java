@@ -38,6 +38,11 @@ public final class SlownessDetector {
    */
   record Waits(double wakeUpMs, long syncMs, long pendingSyncMs, long queueMs, long linkMs) {}
 
+  /** The latency that the node's peers expect of themselves. Two peers give two medians. */
+  record Reference(double lowerMedianMs, double upperMedianMs) {
+    static final Reference NONE = new Reference(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
+  }
+
   private final WaitHistory wakeUps = new WaitHistory();
   private final WaitHistory syncs = new WaitHistory();
   private final WaitHistory queues = new WaitHistory();
@@ -60,8 +65,7 @@ public final class SlownessDetector {
     return latencyMs > RECOVERY_FACTOR * referenceMs + SLOW_MARGIN_MS / 2;
   }
 
-  /** {@code referenceMs} is the latency that the node's peers expect of themselves. */
-  void onInterval(Waits waits, double referenceMs, boolean isBackingOff) {
+  void onInterval(Waits waits, Reference reference, boolean isBackingOff) {
     wakeUps.addSample(waits.wakeUpMs);
     syncs.addSample((double) waits.syncMs);
     queues.addSample((double) waits.queueMs);
@@ -69,7 +73,11 @@ public final class SlownessDetector {
         waits.pendingSyncMs >= (long) pendingIntervalCount * Heartbeat.INTERVAL_MS - 1;
     pendingIntervalCount =
         waits.pendingSyncMs > 0 ? (isSameWrite ? pendingIntervalCount : 0) + 1 : 0;
-    double stallMs = pendingIntervalCount >= STALL_INTERVALS ? (double) waits.pendingSyncMs : 0;
+    // A single write is weak evidence, so most peers must be faster.
+    boolean isStalled =
+        pendingIntervalCount >= STALL_INTERVALS
+            && isMuchSlower((double) waits.pendingSyncMs, reference.upperMedianMs);
+    double stallMs = isStalled ? (double) waits.pendingSyncMs : 0;
     machineMs = wakeUps.computeTypicalMs() + Math.max(syncs.computeTypicalMs(), stallMs);
     double standingQueueMs = queues.computeMinMs(STANDING_QUEUE_INTERVALS);
     queueMs = standingQueueMs < MIN_STANDING_QUEUE_MS ? 0 : standingQueueMs;
@@ -82,8 +90,8 @@ public final class SlownessDetector {
     isSlow =
         waits.linkMs > 0
             || (isSlow
-                ? isStillSlower(getLatencyMs(), referenceMs)
-                : isMuchSlower(getLatencyMs(), referenceMs));
+                ? isStillSlower(getLatencyMs(), reference.lowerMedianMs)
+                : isMuchSlower(getLatencyMs(), reference.lowerMedianMs));
   }
 
   LatencyReport createReport(boolean hasBusyLoop) {

@@ -6,7 +6,7 @@ import io.twofold.topology.health.SlownessDetector.Waits;
 import org.junit.jupiter.api.Test;
 
 class SlownessDetectorTest {
-  private static final double REFERENCE_MS = 2;
+  private static final SlownessDetector.Reference REFERENCE = new SlownessDetector.Reference(2, 2);
   private static final Waits NO_WAITS = new Waits(0, 0, 0, 0, 0);
 
   private final SlownessDetector detector = new SlownessDetector();
@@ -35,13 +35,13 @@ class SlownessDetectorTest {
   @Test
   void queueOfAFormerLeaderIsExpectedDuringItsBackoff() {
     addIntervals(50, new Waits(0, 0, 0, 80, 0));
-    detector.onInterval(NO_WAITS, REFERENCE_MS, true);
+    detector.onInterval(NO_WAITS, REFERENCE, true);
     assertThat(detector.createReport(false)).isEqualTo(new LatencyReport(0, 80_000, false, false));
   }
 
   private LatencyReport addIntervals(int intervalCount, Waits waits) {
     for (int index = 0; index < intervalCount; index++) {
-      detector.onInterval(waits, REFERENCE_MS, false);
+      detector.onInterval(waits, REFERENCE, false);
     }
     return detector.createReport(false);
   }

@@ -43,7 +43,6 @@ None is known.
 | A unique index or foreign key is added while the nodes are short of CPU. | [Independent check](independent-check.md#the-built-in-stores) | None: the check [no longer starts again](bugs/constraint-check-started-again.md), and the simulator does not model CPU time |
 | Before `cluster finalize`, a column is renamed between the addition of a unique index on it and a resend of that request. | [`repairs8-4`](bugs/renamed-index-was-reported-as-undone.md) | `InterruptedConstraintCheckTest.resentAdditionRecognizesItsIndexAfterARenameBeforeTheFinalization` |
 | An exported row fits an index only with its sort keys, so the index follows the publication. | [`stores9-3`](bugs/import-omitted-an-index-that-needs-its-sort-keys.md) | `AttachedImportTest.indexWhoseRowFitsOnlyWithItsSortKeyPrecedesThePublication` |
-| A default changes before a CSV import with empty fields in that column resumes. | [`tables10-3`](bugs/import-cannot-resume-after-a-changed-default.md) | `AttachedImportTest.importResumesAfterAChangedDefault` |
 | A request from before the finalization is resent after its table, column or index was created again. | [`tools9-1`](bugs/reused-name-matched-an-imported-outcome.md) | `UncomparableResendTest.requestFromBeforeTheFinalizationIsADuplicateAfterItsTableWasRecreated` |
 | A request is resent after its column was renamed and that name reused. | [`repairs8-2`](bugs/reused-column-name-matched-another-request.md) | `UncomparableResendTest.requestWhoseColumnNameWasReusedIsADuplicate` |
 | A request is resent after a restore, and a `real` column had rounded its value. | [`transfer6-7`](bugs/resend-after-a-drop-or-rename-conflicted.md) | `ComputedDefaultTest.resentValueThatWasRoundedIsADuplicateAfterARestore` |

@@ -1,5 +1,8 @@
 package io.twofold.cli;
 
+import io.twofold.model.TableSchema;
+import io.twofold.model.ColumnType;
+import io.twofold.model.Column;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
@@ -398,27 +401,29 @@ class AttachedImportTest {
   }
 
   @Test
-  void importThatCannotResumeAfterAChangedDefaultAdvisesAnotherFile()
-      throws IOException, SQLException {
-    repeatImportAfterAChangedDefault().assertFailure("cannot resume", "only the missing records");
+  void importThatCannotResumeAfterAReplacedColumnAdvisesAnotherFile() throws IOException {
+    Column total = Column.of("total", ColumnType.INT64).withDefault(Value.of(1));
+    List<Column> columns = List.of(Column.of("id", ColumnType.INT64), total);
+    ImportFixtures.changeSchema(
+        cluster, new SchemaChange.CreateTable(new TableSchema("t", List.of("id"), List.of(), columns)));
+    importFile("rows.csv", "id,total\n1,\n").assertSuccess();
+    ImportFixtures.changeSchema(cluster, new SchemaChange.DropColumn("t", "total"));
+    ImportFixtures.changeSchema(cluster, new SchemaChange.AddColumn("t", total.withDefault(Value.of(2))));
+
+    importFile("rows.csv", "id,total\n1,\n").assertFailure("cannot resume", "only the missing records");
 
     importFile("missing.csv", "id,total\n2,\n").assertSuccess();
-    assertThat(listValues("total")).containsExactlyInAnyOrder(Value.of(1), Value.of(2));
+    assertThat(listValues("id")).hasSize(2);
   }
+
 
   @Test
-  @ExpectedToFail(
-      value = "tables10-3: the changed default changes the fingerprint of a finished batch",
-      withExceptions = AssertionError.class)
   void importResumesAfterAChangedDefault() throws IOException, SQLException {
-    repeatImportAfterAChangedDefault().assertSuccess();
-  }
-
-  private CommandRun repeatImportAfterAChangedDefault() throws IOException, SQLException {
     attachTable("CREATE TABLE t (id int8 PRIMARY KEY, total int8 NOT NULL DEFAULT 1)");
     importFile("rows.csv", "id,total\n1,\n").assertSuccess();
     attachTable("ALTER TABLE t ALTER total SET DEFAULT 2");
-    return importFile("rows.csv", "id,total\n1,\n");
+
+    importFile("rows.csv", "id,total\n1,\n").assertSuccess();
   }
 
   @Test

@@ -229,12 +229,12 @@ final class TableInspector {
         .equals(omitRequiredDefaults(PrintedTypes.markColumns(omitOpaqueDetails(schema))));
   }
 
-  /** Omits what cluster version 7 has added to the columns that hold a type as text. */
+  /** Omits what cluster versions 7 and 8 have added to the columns that hold a type as text. */
   private static TableSchema omitOpaqueDetails(TableSchema schema) {
     return schema.mapColumns(
         column ->
             (column.traits().isOpaque() ? column.withDefault(Value.NULL) : column)
-                .withTraits(column.traits().withComparedType("").withLabels(List.of())));
+                .withTraits(column.traits().withComparedType("").withLabels(List.of()).withChangedDefault(null)));
   }
 
   /** Makes each write give the NOT NULL columns that have a computed default. */

@@ -193,7 +193,7 @@ final class CsvRowParser implements RecordParser {
     }
     String text = field == null ? "" : field.strip();
     if (text.isEmpty() && (field == null || column.type() != ColumnType.BYTES)) {
-      return FieldParser.getEmptyFieldValue(column);
+      return table.getEmptyFieldValue(column);
     }
     return column.type() == ColumnType.BYTES
         ? bytesFields.parseField(column, text, lineNumber)

@@ -1,5 +1,6 @@
 package io.twofold.transfer;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -111,6 +112,17 @@ public sealed interface ImportTarget {
 
     private boolean isGenerated(String name) {
       return getColumn(name).traits().isGenerated();
+    }
+
+    /** Returns null if the write must omit the column. PostgreSQL may change a default any time. */
+    @Nullable Value getEmptyFieldValue(Column column) {
+      Value value = FieldParser.getEmptyFieldValue(column);
+      boolean isAttachedDefault =
+          table.attachedVersion() > 0
+              && !column.nullable()
+              && column.defaultValue() != null
+              && !keyNames.contains(column.name());
+      return isAttachedDefault ? null : value;
     }
 
     boolean mayHaveConstantDefault(Column column) {

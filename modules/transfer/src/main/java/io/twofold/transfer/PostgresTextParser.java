@@ -184,7 +184,7 @@ final class PostgresTextParser implements RecordParser {
       return bytesFields.parseField(column, unescape(field).strip(), lineNumber);
     }
     return field.isBlank()
-        ? FieldParser.getEmptyFieldValue(column)
+        ? table.getEmptyFieldValue(column)
         : FieldParser.parseField(column, unescape(field).strip());
   }
 

@@ -1,17 +1,17 @@
 package io.twofold.cli;
 
-import io.twofold.model.TableSchema;
-import io.twofold.model.ColumnType;
-import io.twofold.model.Column;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.databases.PostgresServer;
 import io.twofold.model.Catalog;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
+import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.runtime.Settings;
 import io.twofold.transfer.TraitOmissions;
@@ -405,17 +405,19 @@ class AttachedImportTest {
     Column total = Column.of("total", ColumnType.INT64).withDefault(Value.of(1));
     List<Column> columns = List.of(Column.of("id", ColumnType.INT64), total);
     ImportFixtures.changeSchema(
-        cluster, new SchemaChange.CreateTable(new TableSchema("t", List.of("id"), List.of(), columns)));
+        cluster,
+        new SchemaChange.CreateTable(new TableSchema("t", List.of("id"), List.of(), columns)));
     importFile("rows.csv", "id,total\n1,\n").assertSuccess();
     ImportFixtures.changeSchema(cluster, new SchemaChange.DropColumn("t", "total"));
-    ImportFixtures.changeSchema(cluster, new SchemaChange.AddColumn("t", total.withDefault(Value.of(2))));
+    ImportFixtures.changeSchema(
+        cluster, new SchemaChange.AddColumn("t", total.withDefault(Value.of(2))));
 
-    importFile("rows.csv", "id,total\n1,\n").assertFailure("cannot resume", "only the missing records");
+    importFile("rows.csv", "id,total\n1,\n")
+        .assertFailure("cannot resume", "only the missing records");
 
     importFile("missing.csv", "id,total\n2,\n").assertSuccess();
     assertThat(listValues("id")).hasSize(2);
   }
-
 
   @Test
   void importResumesAfterAChangedDefault() throws IOException, SQLException {

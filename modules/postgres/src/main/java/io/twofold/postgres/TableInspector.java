@@ -234,7 +234,12 @@ final class TableInspector {
     return schema.mapColumns(
         column ->
             (column.traits().isOpaque() ? column.withDefault(Value.NULL) : column)
-                .withTraits(column.traits().withComparedType("").withLabels(List.of()).withChangedDefault(null)));
+                .withTraits(
+                    column
+                        .traits()
+                        .withComparedType("")
+                        .withLabels(List.of())
+                        .withChangedDefault(null)));
   }
 
   /** Makes each write give the NOT NULL columns that have a computed default. */

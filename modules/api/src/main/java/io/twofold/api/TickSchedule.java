@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  *
  * <p>A sync, a peer frame and a wake-up cost the same for one transaction as for hundreds. If
  * transactions enter at multiples of a period on the wall clock, every node handles one burst for
- * each tick. Periods are powers of two, so that those of all senders coincide. A wrong clock only
+ * each tick. Periods are halves of a common maximum, so that the ticks of all senders coincide. A wrong clock only
  * adds bursts.
  *
  * <p>Callers that await each reply would send less under ticks. So a longer period is a trial,
@@ -30,24 +30,34 @@ public final class TickSchedule {
   /** Steps never wait, so with fewer transactions for each step the nodes stay awake anyway. */
   private static final int MIN_TRANSACTIONS_PER_STEP = 4;
 
-  private static final int MIN_WINDOW_MS = 96;
-  private static final int MAX_WINDOW_MS = 400;
+  /** A rate that falls to this fraction in one slice ends the ticks, as when one caller remains. */
+  private static final double COLLAPSED_RATE_FRACTION = 0.6;
 
-  /** With this many transactions, the random error of a window's rate is 3%. */
+  private static final int SLICE_MS = 32;
+
+  /** A window has whole slices, and ends with this many transactions or after the maximum. */
   private static final int MIN_WINDOW_COUNT = 1_000;
 
-  private static final double MIN_TRIAL_RATE_FRACTION = 0.88;
-  private static final int MIN_TRIAL_INTERVAL_MS = 250;
+  private static final int MIN_WINDOW_MS = 3 * SLICE_MS;
+  private static final int MAX_WINDOW_MS = 12 * SLICE_MS;
+
+  /** Windows whose rates differ by less count as equal. The random error of each is 3%. */
+  private static final double EQUAL_RATE_FRACTION = 0.88;
+
+  private static final int MIN_TRIAL_INTERVAL_MS = 500;
   private static final int MAX_TRIAL_INTERVAL_MS = 16_000;
 
   private final int ratePerPeriodMs;
-  private final AtomicInteger transactionCount = new AtomicInteger();
+  private final AtomicInteger sliceCount = new AtomicInteger();
   private final AtomicInteger stepCount = new AtomicInteger();
   private volatile int maxPeriodMs;
   private volatile int gatewayCount = 1;
   private volatile int periodMs;
-  private volatile long windowStartMs;
+  private volatile long sliceStartMs;
 
+  // The remaining fields are guarded by this.
+  private long windowStartMs;
+  private long windowCount;
   private double previousRate;
   private boolean isTrial;
   private boolean hasPassedTrial;
@@ -60,6 +70,7 @@ public final class TickSchedule {
   public TickSchedule(int ratePerPeriodMs, int maxPeriodMs, long nowMs) {
     this.ratePerPeriodMs = ratePerPeriodMs;
     this.maxPeriodMs = maxPeriodMs;
+    this.sliceStartMs = nowMs;
     this.windowStartMs = nowMs;
     this.nextTrialMs = nowMs;
   }
@@ -82,36 +93,48 @@ public final class TickSchedule {
 
   /** Counts one-shot transactions, and returns their period, or 0 if they start at once. */
   public int recordTransactions(int count, long nowMs) {
-    if (isWindowComplete(transactionCount.addAndGet(count), nowMs)) {
-      endWindow(nowMs);
+    sliceCount.addAndGet(count);
+    if (nowMs - sliceStartMs >= SLICE_MS) {
+      endSlice(nowMs);
     }
     return periodMs;
   }
 
-  private boolean isWindowComplete(int count, long nowMs) {
-    return nowMs - windowStartMs >= (count >= MIN_WINDOW_COUNT ? MIN_WINDOW_MS : MAX_WINDOW_MS);
-  }
-
-  private synchronized void endWindow(long nowMs) {
-    if (!isWindowComplete(transactionCount.get(), nowMs)) {
+  private synchronized void endSlice(long nowMs) {
+    if (nowMs - sliceStartMs < SLICE_MS) {
       return;
     }
-    int count = transactionCount.getAndSet(0);
-    double rate = 1000.0 * count / (nowMs - windowStartMs);
-    boolean hasManySteps = (long) MIN_TRANSACTIONS_PER_STEP * stepCount.getAndSet(0) > count;
+    int count = sliceCount.getAndSet(0);
+    double sliceRate = 1000.0 * count / (nowMs - sliceStartMs);
+    sliceStartMs = nowMs;
+    windowCount += count;
+    long windowMs = nowMs - windowStartMs;
+    if (periodMs > 0 && sliceRate < COLLAPSED_RATE_FRACTION * previousRate) {
+      periodMs = 0;
+      endWindow(sliceRate, nowMs);
+    } else if (windowMs >= (windowCount >= MIN_WINDOW_COUNT ? MIN_WINDOW_MS : MAX_WINDOW_MS)) {
+      endWindow(1000.0 * windowCount / windowMs, nowMs);
+    }
+  }
+
+  private void endWindow(double rate, long nowMs) {
+    boolean hasManySteps = (long) MIN_TRANSACTIONS_PER_STEP * stepCount.getAndSet(0) > windowCount;
+    boolean hasFallen = rate < EQUAL_RATE_FRACTION * previousRate;
+    boolean isSteady = !hasFallen && previousRate >= EQUAL_RATE_FRACTION * rate;
     windowStartMs = nowMs;
+    windowCount = 0;
+    previousRate = rate;
     if (isTrial) {
-      endTrial(rate >= MIN_TRIAL_RATE_FRACTION * previousRate, nowMs);
+      endTrial(!hasFallen, nowMs);
     }
     int targetMs = hasManySteps ? 0 : computePeriodMs(rate);
     boolean isTrialDue = nowMs >= nextTrialMs;
     if (targetMs <= periodMs) {
       periodMs = isTrialDue ? 0 : targetMs;
-    } else if (isTrialDue || hasPassedTrial) {
+    } else if (isSteady && (isTrialDue || hasPassedTrial)) {
       periodMs = targetMs;
       isTrial = true;
     }
-    previousRate = rate;
   }
 
   private void endTrial(boolean isPassed, long nowMs) {
@@ -128,10 +151,12 @@ public final class TickSchedule {
   }
 
   private int computePeriodMs(double rate) {
-    double limitMs =
-        Math.min(
-            Math.min(maxPeriodMs, rate / ratePerPeriodMs),
-            Math.max(MIN_PERIOD_MS, 1000.0 * MAX_TRANSACTIONS_PER_GATEWAY * gatewayCount / rate));
-    return limitMs < MIN_PERIOD_MS ? 0 : Integer.highestOneBit((int) limitMs);
+    double burstLimitMs = 1000.0 * MAX_TRANSACTIONS_PER_GATEWAY * gatewayCount / rate;
+    int targetMs = maxPeriodMs;
+    while (targetMs > rate / ratePerPeriodMs
+        || (targetMs > burstLimitMs && targetMs >= 2 * MIN_PERIOD_MS)) {
+      targetMs /= 2;
+    }
+    return targetMs < MIN_PERIOD_MS ? 0 : targetMs;
   }
 }

@@ -21,9 +21,15 @@ class TickScheduleTest {
 
   @Test
   void firstTransactionAfterAnIdlePeriodStartsAtOnce() {
-    runLoad(200, period -> 40);
+    runLoad(300, period -> 40);
     assertThat(periodMs).isEqualTo(8);
     assertThat(schedule.recordTransactions(1, nowMs + 1_000)).isZero();
+  }
+
+  @Test
+  void singleCallerThatFollowsALoadWaitsOnlyBriefly() {
+    runLoad(5_000, period -> 40);
+    assertThat(runLoad(1_000, period -> 1)[0]).isGreaterThan(930);
   }
 
   @Test
@@ -58,7 +64,7 @@ class TickScheduleTest {
   @Test
   void periodStaysWithinItsMaximum() {
     schedule.setGateways(1, 5);
-    assertThat(runLoad(60_000, period -> 40)[4]).isGreaterThan(57_000);
+    assertThat(runLoad(60_000, period -> 40)[5]).isGreaterThan(57_000);
     schedule.setGateways(1, 0);
     runLoad(200, period -> 40);
     assertThat(runLoad(5_000, period -> 40)[0]).isEqualTo(5_000);

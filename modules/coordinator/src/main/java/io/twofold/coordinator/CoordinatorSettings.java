@@ -31,7 +31,7 @@ public final class CoordinatorSettings {
           "64",
           Setting.ofCount(
               "max_tick_ms",
-              8,
+              10,
               "The longest period at which a busy node and its clients start one-shot transactions together, which saves CPU time. Below 2, none waits."));
 
   public static final List<Setting<?>> ALL =

@@ -1,0 +1,42 @@
+# Templates
+
+## Problem
+
+The client, gRPC and the gateway took 13.6 µs of a check-in, the generator included. Over half of a request's 349 bytes are names, which the client encodes and the gateway parses each time.
+A prototype with one hand-written frame for the check-in gained 4.8 µs, but knew its shape and had a second binder.
+
+## Design
+
+- **A template is a request without its values, keys and JSON texts.** A templated request means exactly its expansion, so there is nothing new to specify or validate.
+- **One encoder.** The ordinary encoders write to `TemplateEncoder`, which passes arguments on and records all else as tokens. The tokens find the template, and a new template is built from them, so a caller that changes a map meanwhile cannot corrupt the table.
+- **One binder.** The gateway parses a template once into the views that the binders read anyway, and a request only loads its arguments into them. Resolved names stay with the views.
+- **Each batch carries its templates.** A table for each stream would save about 200 bytes a batch, and need eviction, a budget for thousands of streams and agreement after each reconnection. The gateway finds its views by the template's bytes instead.
+- **A shape gets a template at its fourth use,** counted in a small lossy table. Paths or expressions with changing literals therefore stay ordinary requests, and evict nothing.
+- **A commit without results is answered by its tag,** in 3 bytes instead of about 60.
+
+A node announces templates in its first reply. A call that is resent to a node of release 0.7.0 is expanded by copying bytes, as is an operation for the feed.
+
+## Measurements
+
+Profiles at 150,000 check-ins a second on 14 cores, one run each. The second had ticks too, and a busier machine.
+
+| µs for each check-in | Before | After |
+|---|--:|--:|
+| Client: encoding | 1.45 | 1.11 |
+| Client: copying and sending | 1.16 | 0.78 |
+| Client: decoding replies | 0.25 | 0.15 |
+| Gateway: receiving | 0.83 | 0.43 |
+| Gateway: parsing | 0.95 | 0.44 |
+| Gateway: the stores' binders | 1.27 | 1.13 |
+| Gateway: hashing and grouping, now with one pass of SHA-256 | 0.95 | 0.81 |
+| Gateway: encoding replies without results | 0.25 | under 0.06 |
+| **All gRPC threads of the nodes** | 7.25 | 5.72 |
+| **The generator's process** | 6.33 | 6.05 |
+
+That is 1.8 µs, not 4.8. The prototype also skipped each call's future, timeout and resend state, and the building of its operations, which an unchanged program needs.
+
+`TemplateFuzzTest` binds unusual requests both ways under changing schemas, and compares commands, fingerprints, feed entries and errors. The simulator sends half of its one-shot transactions with templates.
+
+## Failures
+
+- The first placeholder was an empty string. A generated class omits that when it encodes a template again, and the argument counts then differed. A test with such a node found it.

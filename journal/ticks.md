@@ -1,0 +1,65 @@
+# Ticks
+
+## Problem
+
+At 40,000 check-ins a second the cluster took 8 to 9 cores, of which the check-ins' own work is 2. The rest is paid for each sync, peer frame and wake-up: 13,000 syncs and 65,000 frames a second.
+Longer intervals at each hop cut that cost, but every one of a dozen hops then adds its wait.
+
+## Design
+
+One wait at the entrance replaces them. One-shot transactions start together at multiples of a period on the wall clock, so every node handles one burst for each tick and is idle in between.
+
+- **The client holds its calls** if it is busy enough by itself. That also batches gRPC, and one client's clock aligns all gateways. It marks its streams, so that no call waits twice.
+- **The gateway holds all others:** HTTP, unary gRPC and light clients. It binds them on arrival, and hands each coordinator shard one list.
+- **Commits wait for the next prepare's entry,** for up to 12 ms where it was 5. A row shard's acknowledgements no longer force an entry of their own.
+- **Clocks** need no agreement. Gateways or clients whose clocks differ make separate bursts, which costs part of the gain and nothing else.
+
+## Measurements
+
+Nine nodes on 14 cores, beside other load on the same machine. Variants alternated within one run, three times for 2.5 s each. Cores exclude the JIT. No cohorts yet.
+
+| At 40,000/s | Cores | p50; p99, ms | Syncs/s | Frames/s |
+|---|---|---|--:|--:|
+| No ticks, commits deferred for 5 ms | 8.2, 8.2, 7.5 | 8.9; 19, 19, 12 | 13,500 | 66,900 |
+| Ticks of 8 ms in the client | 5.2, 6.2, 4.9 | 9.2; 16, 19, 14 | 6,400 | 40,100 |
+| And commits deferred for 12 ms | 5.8, 5.7, 5.2 | 10.2; 20, 17, 15 | 5,000 | 38,000 |
+| The same ticks in the gateways instead | 6.4, 6.3, 6.4 | 11.1; 23, 18, 18 | 5,600 | 37,900 |
+| Ticks of 12 ms in the client | 4.6, 4.4, 4.6 | 12.6; 20, 19, 19 | 4,000 | 29,900 |
+
+Ticks of 8 ms add no latency, since the paced loops that they replace waited as long. The longer deferral saves a fifth of the syncs; its CPU time is within the noise.
+The default is 10 ms, between the last rows.
+
+| At 150,000/s, median of three | µs for each check-in | p50, ms | p99, ms |
+|---|--:|--:|---|
+| No ticks | 64 | 31 | 69, 58, 35 |
+| 2 ms | 58 | 22 | 42, 39, 36 |
+| 4 ms | 55 | 21 | 1,288, 35, 30 |
+| 8 ms | 55 | 25 | 1,722, 42, 37 |
+| 4 ms, without `Pacer` | 62 | 17 | 89, 35, 30 |
+| 8 ms, without `Pacer` | 61 | 19 | 72, 35, 39 |
+
+The first round was still compiling, and one stall of over a second spans its two long tails. In the last round all four paced variants took 54 to 56 µs, so ticks gain little here.
+**`Pacer` stays:** once bursts overlap, it saves a tenth. At 40,000/s the loops are below its threshold, and removing it changed nothing.
+A large burst makes each stage wait for the whole previous one, so the period halves beyond 500 transactions for each gateway.
+
+## Callers that await their replies
+
+A fixed number of callers sends less if each waits for a tick. No threshold of the rate or of the calls in flight tells them from open traffic: 256 callers look like 40,000 a second.
+So `TickSchedule` tests for the harm itself. It starts ticks only at a steady rate, ends them if the rate falls by 12%, and repeats the comparison at intervals that double up to 16 s.
+The phase of the arrivals would show such callers too, but not once their latencies vary by a whole period. It was not built.
+
+## What did not help
+
+All at 40,000/s, in the same way.
+
+| Idea | Result |
+|---|---|
+| Each thread lingers for 0.2 or 0.4 ms after a wake-up | A fifth fewer frames, 5.8 and 4.9 cores, and 3 ms more latency. A longer tick buys more for that. |
+| It lingers only at the start of a burst | No change |
+| Loops paced at 0.8 ms | 4.9 cores, and 5 ms more |
+| At least 1.5 ms between two syncs | A third fewer syncs, 5.2 cores |
+| One Raft entry in flight for each shard; or only for coordinator shards | 4.7 and 4.3 cores against 4.2, at ticks of 12 ms |
+| Commit acknowledgements at common times | 30,200 frames against 30,400 |
+
+My guess was that staggered waves and timers made the remaining frames. A count by content showed otherwise: **the 5% of reads made about 45% of them.**
+A coordinator sent 1,020 frames a second for commits, 670 for confirmations, 610 for releases, 560 for first steps, 550 for appends and 500 for ReadIndex heartbeats, each of which has a reply.

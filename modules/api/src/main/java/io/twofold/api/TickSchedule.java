@@ -109,12 +109,20 @@ public final class TickSchedule {
     sliceStartMs = nowMs;
     windowCount += count;
     long windowMs = nowMs - windowStartMs;
-    if (periodMs > 0 && sliceRate < COLLAPSED_RATE_FRACTION * previousRate) {
+    if (periodMs > 0 && isCollapsed(sliceRate)) {
       periodMs = 0;
       endWindow(sliceRate, nowMs);
     } else if (windowMs >= (windowCount >= MIN_WINDOW_COUNT ? MIN_WINDOW_MS : MAX_WINDOW_MS)) {
       endWindow(1000.0 * windowCount / windowMs, nowMs);
     }
+  }
+
+  /** At a low rate a slice has so few transactions that only a deeper fall is no accident. */
+  private boolean isCollapsed(double sliceRate) {
+    double expectedCount = previousRate * SLICE_MS / 1000;
+    double count = sliceRate * SLICE_MS / 1000;
+    return count < COLLAPSED_RATE_FRACTION * expectedCount
+        && count < expectedCount - 4 * Math.sqrt(expectedCount);
   }
 
   private void endWindow(double rate, long nowMs) {

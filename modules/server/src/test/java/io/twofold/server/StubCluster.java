@@ -97,7 +97,7 @@ final class StubCluster implements ClusterService, AutoCloseable {
             }
 
             @Override
-            public void submitBatch(CallBatch batch, boolean hasAwaitedTick) {}
+            public void submitBatch(CallBatch batch, boolean skipsTick) {}
 
             @Override
             public int getMaxTickMs() {

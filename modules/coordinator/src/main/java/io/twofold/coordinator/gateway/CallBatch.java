@@ -1,5 +1,6 @@
 package io.twofold.coordinator.gateway;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,7 +21,7 @@ public final class CallBatch {
   private final List<List<RoutedCall>> callLists = new ArrayList<>();
   private int size;
 
-  int size() {
+  public int size() {
     return size;
   }
 
@@ -29,13 +30,16 @@ public final class CallBatch {
     size++;
   }
 
-  /** Moves all calls to {@code target}. */
-  void moveTo(CallBatch target) {
-    for (int index = 0; index < destinations.size(); index++) {
-      target.getCalls(destinations.get(index)).addAll(callLists.get(index));
+  /** Moves the calls for the destinations that {@code filter} selects to {@code target}. */
+  void moveTo(CallBatch target, Predicate<Destination> filter) {
+    for (int index = destinations.size() - 1; index >= 0; index--) {
+      if (filter.test(destinations.get(index))) {
+        List<RoutedCall> calls = callLists.remove(index);
+        target.getCalls(destinations.remove(index)).addAll(calls);
+        target.size += calls.size();
+        size -= calls.size();
+      }
     }
-    target.size += size;
-    clear();
   }
 
   /** Passes all calls to their destinations. */
@@ -43,7 +47,9 @@ public final class CallBatch {
     for (int index = 0; index < destinations.size(); index++) {
       destinations.get(index).submitAll(callLists.get(index));
     }
-    clear();
+    destinations.clear();
+    callLists.clear();
+    size = 0;
   }
 
   private List<RoutedCall> getCalls(Destination destination) {
@@ -54,11 +60,5 @@ public final class CallBatch {
       callLists.add(new ArrayList<>());
     }
     return callLists.get(index);
-  }
-
-  private void clear() {
-    destinations.clear();
-    callLists.clear();
-    size = 0;
   }
 }

@@ -168,9 +168,13 @@ final class CallRunner {
       CoordinatorRequest check = binder.createIdCheck(request, call);
       idChecker.checkId(call, check, () -> deliverCheckedRead(call), UnaryOperator.identity());
     } else {
-      boolean mayWait = !isStep && bound.timeoutMs() >= TickSchedule.MIN_TIMEOUT_MS;
-      deliver(call, request.id(), mayWait ? batch : null);
+      deliver(call, request.id(), mayAwaitTick(bound) ? batch : null);
     }
+  }
+
+  static boolean mayAwaitTick(CoordinatorRequest request) {
+    return request instanceof CoordinatorRequest.OneShot
+        && request.timeoutMs() >= TickSchedule.MIN_TIMEOUT_MS;
   }
 
   private void deliver(ClientCall call, TextView id, @Nullable CallBatch batch) {

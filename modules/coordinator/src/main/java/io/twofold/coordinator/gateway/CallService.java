@@ -18,9 +18,9 @@ public interface CallService extends TransactionService {
   void start(ClientCall call, CallBatch batch);
 
   /**
-   * Empties {@code batch}. Under load its calls wait for a tick, unless their client already has.
+   * Empties {@code batch}. Under load its calls wait for a tick, unless {@code skipsTick}.
    */
-  void submitBatch(CallBatch batch, boolean hasAwaitedTick);
+  void submitBatch(CallBatch batch, boolean skipsTick);
 
   /** Runs a call that arrives alone. */
   default void start(ClientCall call) {

@@ -64,9 +64,9 @@ public final class Gateway implements CallService {
     this.context = context;
     this.snapshotsAndFeed = snapshotsAndFeed;
     this.firstLoop = loops.getFirst();
-    this.router = new CoordinatorRouter(loops, context);
     this.tickGate =
         new TickGate(firstLoop, context.settings().get(CoordinatorSettings.MAX_TICK_MS));
+    this.router = new CoordinatorRouter(loops, context, tickGate);
     this.runner = new CallRunner(firstLoop, worker, context, codec, catalogFetcher, router);
   }
 
@@ -123,8 +123,8 @@ public final class Gateway implements CallService {
   }
 
   @Override
-  public void submitBatch(CallBatch batch, boolean hasAwaitedTick) {
-    if (hasAwaitedTick) {
+  public void submitBatch(CallBatch batch, boolean skipsTick) {
+    if (skipsTick) {
       batch.submit();
     } else {
       tickGate.submit(batch);

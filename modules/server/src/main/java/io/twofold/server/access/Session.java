@@ -1,5 +1,6 @@
 package io.twofold.server.access;
 
+import java.util.ArrayList;
 import io.twofold.api.Requests;
 import io.twofold.api.wire.RequestTemplate;
 import io.twofold.api.wire.RequestView;
@@ -51,6 +52,16 @@ public final class Session {
 
   private static final Pattern LOGGED_URL = Pattern.compile("(s3://|/)[^:@?#]*");
 
+  /** A batch of this size shares its fixed costs without waiting for a tick. */
+  private static final int MIN_UNTICKED_BATCH_SIZE = 128;
+
+  /** The first transactions of a large batch run while the later ones are bound. */
+  private static final int MAX_CALLS_PER_SUBMISSION = 256;
+
+  /** Collects the calls that {@code thread} starts. A large member starts on another thread. */
+  private record OpenBatch(CallBatch calls, Thread thread) {}
+
+  private volatile @Nullable OpenBatch openBatch;
   private final GuardedServices services;
   private final Grant grant;
   final RequestMemory memory;
@@ -117,12 +128,13 @@ public final class Session {
   private CompletableFuture<Reply> submitEncoded(
       byte[] encodedRequest, @Nullable RequestTemplate template) {
     CompletableFuture<Reply> future = new CompletableFuture<>();
-    new SessionCall(this, encodedRequest, template) {
+    OpenBatch batch = openBatch;
+    start(new SessionCall(this, encodedRequest, template) {
       @Override
       protected void sendReply(Reply reply) {
         future.complete(reply);
       }
-    }.start();
+    }, batch != null && batch.thread.equals(Thread.currentThread()) ? batch.calls : null);
     return future;
   }
 
@@ -260,10 +272,21 @@ public final class Session {
       throw Refusals.createOverloadError(false, memory.reply().getBudget().describeShortage());
     }
     Session batchSession = new Session(services, grant, traceParent, memory, new AtomicLong());
-    List<CompletableFuture<Reply>> replies =
-        transactions.stream()
-            .map(transaction -> submitter.apply(batchSession, transaction))
-            .toList();
+    List<CompletableFuture<Reply>> replies = new ArrayList<>(transactions.size());
+    CallBatch calls = new CallBatch();
+    boolean skipsTick = transactions.size() >= MIN_UNTICKED_BATCH_SIZE;
+    batchSession.openBatch = new OpenBatch(calls, Thread.currentThread());
+    try {
+      for (T transaction : transactions) {
+        replies.add(submitter.apply(batchSession, transaction));
+        if (calls.size() >= MAX_CALLS_PER_SUBMISSION) {
+          services.transactions().submitBatch(calls, skipsTick);
+        }
+      }
+    } finally {
+      batchSession.openBatch = null;
+      services.transactions().submitBatch(calls, skipsTick);
+    }
     return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> replies.stream().map(CompletableFuture::join).toList());
   }

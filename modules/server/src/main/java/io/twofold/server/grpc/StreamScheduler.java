@@ -171,7 +171,7 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
   }
 
   void submitBatches() {
-    service.submitBatch(tickedBatch, /* hasAwaitedTick= */ true);
-    service.submitBatch(batch, /* hasAwaitedTick= */ false);
+    service.submitBatch(tickedBatch, /* skipsTick= */ true);
+    service.submitBatch(batch, /* skipsTick= */ false);
   }
 }

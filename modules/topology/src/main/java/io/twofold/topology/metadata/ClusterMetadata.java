@@ -175,10 +175,14 @@ public record ClusterMetadata(
   }
 
   public List<Integer> listRemovedNodeIds() {
-    return members.stream()
-        .filter(member -> member.state() == NodeState.REMOVED)
-        .map(Member::id)
-        .toList();
+    // Each HTTP request and heartbeat asks, so this builds no stream.
+    List<Integer> nodeIds = new ArrayList<>(0);
+    for (Member member : members) {
+      if (member.state() == NodeState.REMOVED) {
+        nodeIds.add(member.id());
+      }
+    }
+    return nodeIds;
   }
 
   /** Returns whether a member that is not removed has the peer address of {@code node}. */

@@ -48,19 +48,16 @@ public final class CoordinatorKeys {
   /** Returns the key of an id's outcome. The digits of a time suffix are not stored twice. */
   static byte[] encodeOutcomeKey(String id) {
     long timeMs = TransactionIds.parseTimeMs(id);
-    // One character for each byte.
-    String text = isAscii(id) ? id : new String(id.getBytes(UTF_8), ISO_8859_1);
+    byte[] text = id.getBytes(UTF_8);
     boolean hasSuffix = timeMs != NO_TIME && id.charAt(id.length() - TIME_DIGITS - 1) == '@';
-    int length = hasSuffix ? text.length() - TIME_DIGITS : text.length();
+    int length = hasSuffix ? text.length - TIME_DIGITS : text.length;
     byte[] key = new byte[(timeMs == NO_TIME ? 1 : 1 + TIME_BYTES) + length];
     if (timeMs == NO_TIME) {
       key[0] = PERMANENT_OUTCOME;
     } else {
       writeTimePrefix(timeMs, key);
     }
-    for (int index = 0; index < length; index++) {
-      key[key.length - length + index] = (byte) text.charAt(index);
-    }
+    System.arraycopy(text, 0, key, key.length - length, length);
     return key;
   }
 
@@ -97,13 +94,5 @@ public final class CoordinatorKeys {
     for (int i = 0; i < TIME_BYTES; i++) {
       key[TIME_BYTES - i] = (byte) (timeMs >>> (i * Byte.SIZE));
     }
-  }
-
-  private static boolean isAscii(String text) {
-    int bits = 0;
-    for (int index = 0; index < text.length(); index++) {
-      bits |= text.charAt(index);
-    }
-    return bits < 0x80;
   }
 }

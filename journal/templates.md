@@ -40,3 +40,22 @@ That is 1.8 µs, not 4.8. The prototype also skipped each call's future, timeout
 ## Failures
 
 - The first placeholder was an empty string. A generated class omits that when it encodes a template again, and the argument counts then differed. A test with such a node found it.
+- Keeping the previous JSON object's order of members, in place of a sort, changed nothing: 1.13 and 1.24 µs against 1.17 and 1.18. Reverted.
+
+## Binding plans
+
+`bin/experiment BindingCost` runs the client's encoder and the gateway's binder in a hot loop. The figures are the best of 150 alternating rounds, in µs.
+
+| Transaction | Encoding | With a template | Parsing and binding | With a template |
+|---|--:|--:|--:|--:|
+| Check-in | 0.58 | 0.34 | 2.10 | 1.35 |
+| With two updates by expression | 0.78 | 0.42 | 3.26 | 1.97 |
+| 48 shapes of up to 30 operations on 36 tables | 2.04 | 1.56 | 7.92 | 5.56 |
+
+The plan of a template is its views: for each catalog they keep the layout, the columns' indexes, the collection and the validated path. HTTP gets them too, since it encodes through the same class.
+What remains depends on the values: the canonical form of the JSON is about 40% of a check-in's binding, and the hashes 25%. A row operation takes 0.14 µs in the cluster, key and shard included.
+So compiled encoders for each template, which would repeat the binders' rules, could save at most about 0.2 µs. They were not built.
+Unary gRPC keeps the views for each kind and store: finding its template would cost the parse that the template saves.
+
+A token with a scope paid for two more passes over each request, for foreign keys. Their result must not be kept for a template, because a null reference is allowed where another value is not.
+`ScopePlans` instead remembers, for a scope and a catalog, that no foreign key leaves the scope. Its gain was not measured.

@@ -1,6 +1,6 @@
 package io.twofold.api;
 
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Chooses the period at which one-shot transactions are admitted together (journal/ticks.md).
@@ -8,8 +8,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  *
  * <p>A sync, a peer frame and a wake-up cost the same for one transaction as for hundreds. If
  * transactions enter at multiples of a period on the wall clock, every node handles one burst for
- * each tick. Periods are halves of a common maximum, so that the ticks of all senders coincide. A wrong clock only
- * adds bursts.
+ * each tick. Periods are halves of a common maximum, so that the ticks of all senders coincide. A
+ * wrong clock only adds bursts.
  *
  * <p>Callers that await each reply would send less under ticks. So a longer period is a trial,
  * which ends if the rate falls, and a window without ticks repeats that trial from time to time.
@@ -48,8 +48,8 @@ public final class TickSchedule {
   private static final int MAX_TRIAL_INTERVAL_MS = 16_000;
 
   private final int ratePerPeriodMs;
-  private final AtomicInteger sliceCount = new AtomicInteger();
-  private final AtomicInteger stepCount = new AtomicInteger();
+  private final LongAdder sliceCount = new LongAdder();
+  private final LongAdder stepCount = new LongAdder();
   private volatile int maxPeriodMs;
   private volatile int gatewayCount = 1;
   private volatile int periodMs;
@@ -88,12 +88,12 @@ public final class TickSchedule {
 
   /** Counts a request that cannot wait for a tick. */
   public void recordStep() {
-    stepCount.incrementAndGet();
+    stepCount.increment();
   }
 
   /** Counts one-shot transactions, and returns their period, or 0 if they start at once. */
   public int recordTransactions(int count, long nowMs) {
-    sliceCount.addAndGet(count);
+    sliceCount.add(count);
     if (nowMs - sliceStartMs >= SLICE_MS) {
       endSlice(nowMs);
     }
@@ -104,7 +104,7 @@ public final class TickSchedule {
     if (nowMs - sliceStartMs < SLICE_MS) {
       return;
     }
-    int count = sliceCount.getAndSet(0);
+    long count = sliceCount.sumThenReset();
     double sliceRate = 1000.0 * count / (nowMs - sliceStartMs);
     sliceStartMs = nowMs;
     windowCount += count;
@@ -126,7 +126,7 @@ public final class TickSchedule {
   }
 
   private void endWindow(double rate, long nowMs) {
-    boolean hasManySteps = (long) MIN_TRANSACTIONS_PER_STEP * stepCount.getAndSet(0) > windowCount;
+    boolean hasManySteps = MIN_TRANSACTIONS_PER_STEP * stepCount.sumThenReset() > windowCount;
     boolean hasFallen = rate < EQUAL_RATE_FRACTION * previousRate;
     boolean isSteady = !hasFallen && previousRate >= EQUAL_RATE_FRACTION * rate;
     windowStartMs = nowMs;

@@ -1,7 +1,6 @@
 package io.twofold.coordinator;
 
 import static io.twofold.model.TransactionIds.TIME_DIGITS;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.model.TransactionIds;

@@ -1,8 +1,8 @@
 package io.twofold.coordinator.gateway;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * One-shot transactions that are bound and routed, and reach each coordinator shard as one list.

@@ -17,9 +17,7 @@ public interface CallService extends TransactionService {
    */
   void start(ClientCall call, CallBatch batch);
 
-  /**
-   * Empties {@code batch}. Under load its calls wait for a tick, unless {@code skipsTick}.
-   */
+  /** Empties {@code batch}. Under load its calls wait for a tick, unless {@code skipsTick}. */
   void submitBatch(CallBatch batch, boolean skipsTick);
 
   /** Runs a call that arrives alone. */

@@ -22,6 +22,9 @@ final class ForeignKeyCheck {
   private ForeignKeyCheck() {}
 
   static void requireRelatedTables(Scope scope, RequestView request, Catalog catalog) {
+    if (!ScopePlans.hasOutsideRelation(scope, catalog)) {
+      return;
+    }
     for (int index = 0; index < request.getOperationCount(); index++) {
       if (request.readOperation(index) instanceof RowOperationView row
           && row.isWrite()
@@ -41,6 +44,9 @@ final class ForeignKeyCheck {
    */
   static Map<Integer, List<String>> listForbiddenParents(
       Scope scope, RequestView request, Catalog catalog) {
+    if (!ScopePlans.hasOutsideRelation(scope, catalog)) {
+      return Map.of();
+    }
     Map<Integer, List<String>> parentsByIndex = new HashMap<>();
     for (int index = 0; index < request.getOperationCount(); index++) {
       if (request.readOperation(index) instanceof RowOperationView row && row.isWrite()) {

@@ -1,6 +1,5 @@
 package io.twofold.server.access;
 
-import java.util.ArrayList;
 import io.twofold.api.Requests;
 import io.twofold.api.wire.RequestTemplate;
 import io.twofold.api.wire.RequestView;
@@ -31,6 +30,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.Feature;
 import io.twofold.runtime.RequestMemory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -129,12 +129,14 @@ public final class Session {
       byte[] encodedRequest, @Nullable RequestTemplate template) {
     CompletableFuture<Reply> future = new CompletableFuture<>();
     OpenBatch batch = openBatch;
-    start(new SessionCall(this, encodedRequest, template) {
-      @Override
-      protected void sendReply(Reply reply) {
-        future.complete(reply);
-      }
-    }, batch != null && batch.thread.equals(Thread.currentThread()) ? batch.calls : null);
+    start(
+        new SessionCall(this, encodedRequest, template) {
+          @Override
+          protected void sendReply(Reply reply) {
+            future.complete(reply);
+          }
+        },
+        batch != null && batch.thread.equals(Thread.currentThread()) ? batch.calls : null);
     return future;
   }
 

@@ -108,18 +108,22 @@ class ScopeTest {
             Column.of("cents", ColumnType.INT64)
                 .withNullable()
                 .withTraits(SqlTraits.NONE.withCheck()));
-    Catalog catalog =
+    Catalog unrelated =
         Catalog.EMPTY
             .apply(
                 new SchemaChange.CreateTable(
                     new TableSchema("depots", List.of("id"), List.of(), columns)))
             .apply(
                 new SchemaChange.CreateTable(
-                    new TableSchema("trips", List.of("id"), List.of(), columns)))
-            .apply(
-                new SchemaChange.AddIndex("trips", "by_depot", List.of("depot"), false, "depots"));
+                    new TableSchema("trips", List.of("id"), List.of(), columns)));
     byte[] request = RequestWire.encode(new Request.OneShot("own/a", List.of(write)));
-    ForeignKeyCheck.requireRelatedTables(SCOPE, RequestView.open(request), catalog);
+    // The plan of this earlier catalog must not outlast it.
+    ForeignKeyCheck.requireRelatedTables(SCOPE, RequestView.open(request), unrelated);
+    ForeignKeyCheck.requireRelatedTables(
+        SCOPE,
+        RequestView.open(request),
+        unrelated.apply(
+            new SchemaChange.AddIndex("trips", "by_depot", List.of("depot"), false, "depots")));
   }
 
   @Test

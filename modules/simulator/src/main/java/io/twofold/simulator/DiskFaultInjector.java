@@ -1,5 +1,6 @@
 package io.twofold.simulator;
 
+import io.twofold.runtime.Disk;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.SimulatedDisk;
 import io.twofold.simulation.SimulatedNode;
@@ -43,7 +44,14 @@ final class DiskFaultInjector {
 
   Runnable slowDown(SimulatedNode machine) {
     machine.setMaxWorkerDelayMs(choices.pick(20, 100, 1_000));
-    return () -> machine.setMaxWorkerDelayMs(1);
+    if (random.nextBoolean()) {
+      timeline.count("disk.hung_volume");
+      machine.disk().hangProbes(choices.pick(Disk.VOLUME_DIRECTORIES));
+    }
+    return () -> {
+      machine.setMaxWorkerDelayMs(1);
+      machine.disk().resumeProbes();
+    };
   }
 
   Runnable fill(Host host) {

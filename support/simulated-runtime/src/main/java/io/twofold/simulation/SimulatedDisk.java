@@ -121,9 +121,14 @@ public final class SimulatedDisk implements Disk {
     return hungProbes.getOrDefault(directory, CompletableFuture.allOf());
   }
 
-  /** Keeps the probes of {@code directory} pending until {@link #clearFaults}. */
+  /** Keeps the probes of {@code directory} pending until {@link #resumeProbes}. */
   public void hangProbes(String directory) {
     hungProbes.putIfAbsent(directory, new CompletableFuture<>());
+  }
+
+  public void resumeProbes() {
+    hungProbes.values().forEach(probe -> probe.complete(null));
+    hungProbes.clear();
   }
 
   public long getUsedBytes() {
@@ -147,8 +152,7 @@ public final class SimulatedDisk implements Disk {
   /** Removes the capacity limits, ends hangs, and cancels a pending sync failure or crash. */
   public void clearFaults() {
     usableBytesByVolume.clear();
-    hungProbes.values().forEach(probe -> probe.complete(null));
-    hungProbes.clear();
+    resumeProbes();
     capacityBytes = 1L << 40;
     failingNextSync = false;
     cancelScheduledCrash();

@@ -3,6 +3,7 @@ package io.twofold.topology.health;
 import io.twofold.model.ClusterStatus;
 import io.twofold.runtime.Disk;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.NodeRuntime;
 import java.util.List;
 import java.util.Optional;
@@ -14,9 +15,11 @@ import java.util.stream.Stream;
  * fail (R260), and a blocked event loop. Thread-safe.
  */
 public final class NodeWatchdog {
-  private static final int PROBE_INTERVAL_MS = 1_000;
-  private static final int STALL_TIMEOUT_MS = 5_000;
+  private static final InternalLimit STALL_TIMEOUT_MS =
+      new InternalLimit("disk_stall_timeout_ms", 5_000, 500);
+  private static final int PROBES_PER_TIMEOUT = 5;
 
+  private final int stallTimeoutMs;
   private final Disk disk;
   private final List<EventLoop> loops;
   private final List<Volume> volumes = Disk.VOLUME_DIRECTORIES.stream().map(Volume::new).toList();
@@ -37,6 +40,7 @@ public final class NodeWatchdog {
   }
 
   NodeWatchdog(NodeRuntime runtime) {
+    this.stallTimeoutMs = runtime.loops().getFirst().getLimit(STALL_TIMEOUT_MS);
     this.disk = runtime.disk();
     this.loops = Stream.concat(runtime.loops().stream(), runtime.followerLoops().stream()).toList();
   }
@@ -65,26 +69,26 @@ public final class NodeWatchdog {
     volumes.forEach(this::pollProbe);
     diskFault =
         volumes.stream()
-            .filter(volume -> volume.stallMs >= STALL_TIMEOUT_MS)
+            .filter(volume -> volume.stallMs >= stallTimeoutMs)
             .findFirst()
-            .map(NodeWatchdog::describeFault);
+            .map(this::describeFault);
   }
 
   private void pollProbe(Volume volume) {
     boolean hasSucceeded = volume.probe.isDone() && !volume.probe.isCompletedExceptionally();
     volume.stallMs = hasSucceeded ? 0 : volume.stallMs + Heartbeat.INTERVAL_MS;
     volume.probeAgeMs += Heartbeat.INTERVAL_MS;
-    if (volume.probe.isDone() && volume.probeAgeMs >= PROBE_INTERVAL_MS) {
+    if (volume.probe.isDone() && volume.probeAgeMs >= stallTimeoutMs / PROBES_PER_TIMEOUT) {
       volume.probeAgeMs = 0;
       volume.probe = disk.probeVolume(volume.directory);
     }
   }
 
-  private static String describeFault(Volume volume) {
+  private String describeFault(Volume volume) {
     return "%swrites to %s have hung or failed for over %d s; its replicas move after dead_node_timeout"
         .formatted(
             ClusterStatus.STALLED_DISK_WARNING,
             volume.directory.isEmpty() ? "its data directory" : volume.directory + "/",
-            STALL_TIMEOUT_MS / 1_000);
+            stallTimeoutMs / 1_000);
   }
 }

@@ -1,5 +1,7 @@
 package io.twofold.simulator.scripted;
 
+import io.twofold.snapshot.cut.ShardRequest;
+import io.twofold.transaction.ExecuteBatch;
 import static io.twofold.simulator.scripted.Messages.matchEndpoint;
 import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static io.twofold.simulator.scripted.Messages.matchResponses;
@@ -218,6 +220,62 @@ final class CohortTest extends ScriptedCluster {
     assertThat(world.getCounter("twofold.coordinator.inherited.commits")).isEqualTo(COUNT);
     assertThat(readCounts(tallies.toArray(Tally[]::new))).containsOnly(1L);
     assertThat(readCounts(row)).containsExactly((long) COUNT);
+  }
+
+  @Test
+  void memberWhoseLastVoteArrivesDuringACutIsDecidedAfterIt() {
+    startCluster(StoreKind.ROWS);
+    Interceptor votes = network.hold(matchResponses(Executed.class, second.shard()));
+    List<CompletableFuture<Reply>> replies = submitCohort(_ -> second.increment());
+    waitUntilCaptured(votes);
+    Interceptor view =
+        network.hold(Messages.matchViewRequests(ShardRequest.Kind.OPEN, second.shard()));
+    CompletableFuture<Reply> snapshot = submit(new Request.OpenSnapshot(0));
+    waitUntilCaptured(view);
+
+    votes.release();
+    world.runFor(HEALTHY_COMMIT_MS);
+
+    assertThat(replies).noneMatch(CompletableFuture::isDone);
+    view.release();
+    assertThat(waitFor(snapshot).error()).isNull();
+    assertAllHaveStatus(replies, Status.COMMITTED);
+  }
+
+  @Test
+  void memberWhoseVoteCoversAnUnconfirmedReadAwaitsItsConfirmation() {
+    startCluster(StoreKind.DOCUMENTS);
+    Tally checked = createTally(first.shard());
+    Interceptor confirmations =
+        network.hold(matchRequests(ParticipantRequest.Confirm.class, first.shard()));
+    Operation check =
+        new Operation.DocumentCheck(
+            StoreKind.COLLECTION, Long.toString(checked.key()), "", null, "[]", null);
+
+    CompletableFuture<Reply> reply = submitMember(0, LONG_TIMEOUT_MS, check);
+    waitUntilCaptured(confirmations);
+
+    assertThat(reply).isNotDone();
+    confirmations.release();
+    assertThat(waitFor(reply).status()).isEqualTo(Status.COMMITTED);
+  }
+
+  @Test
+  void singleRequestDoesNotOvertakeTheOpenBatch() {
+    startCluster(StoreKind.DOCUMENTS);
+    Interceptor requests = network.hold(matchRequests(Execute.class, first.shard()));
+    Operation largePut =
+        new Operation.DocumentPut(
+            StoreKind.COLLECTION, Long.toString(first.key()), '"' + "x".repeat(5_000) + '"');
+
+    var _ = submitMember(0, LONG_TIMEOUT_MS, second.increment());
+    var _ = submitToLeader(createOneShot(ID, LONG_TIMEOUT_MS, largePut));
+    world.runFor(HEALTHY_COMMIT_MS);
+
+    assertThat(requests.messages())
+        .extracting(envelope -> ParticipantRequest.decode(envelope.openReader()))
+        .extracting(request -> request instanceof ExecuteBatch)
+        .containsExactly(true, false);
   }
 
   /** Keeps the shard of {@code tally} from answering, and returns what ends that. */

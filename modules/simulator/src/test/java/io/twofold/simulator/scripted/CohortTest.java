@@ -1,5 +1,6 @@
 package io.twofold.simulator.scripted;
 
+import io.twofold.simulation.SimulatedWorld;
 import io.twofold.snapshot.cut.ShardRequest;
 import io.twofold.transaction.ExecuteBatch;
 import static io.twofold.simulator.scripted.Messages.matchEndpoint;
@@ -240,6 +241,29 @@ final class CohortTest extends ScriptedCluster {
     view.release();
     assertThat(waitFor(snapshot).error()).isNull();
     assertAllHaveStatus(replies, Status.COMMITTED);
+  }
+
+  @Test
+  void memberThatExpiresBeforeItsLastVoteDoesNotCommit() {
+    startCluster(StoreKind.ROWS, "outcome_retention=1s");
+    world.runFor(3_000);
+    Interceptor requests = network.hold(matchRequests(Execute.class, first.shard()));
+    long nowMs = SimulatedWorld.START_WALL_CLOCK_MS + world.nowMs();
+    List<CompletableFuture<Reply>> replies =
+        IntStream.range(0, 2 * COUNT)
+            .mapToObj(index -> "member@" + (nowMs - 100L * index))
+            .map(id -> submitToLeader(createOneShot(id, LONG_TIMEOUT_MS, first.increment())))
+            .toList();
+    world.runFor(450);
+    List<CompletableFuture<Reply>> running =
+        replies.stream().filter(reply -> !reply.isDone()).toList();
+
+    requests.release();
+
+    List<Status> statuses = running.stream().map(reply -> waitFor(reply).status()).toList();
+    assertThat(statuses).containsOnly(Status.COMMITTED, Status.EXPIRED);
+    assertThat(readCounts(first))
+        .containsExactly(statuses.stream().filter(Status.COMMITTED::equals).count());
   }
 
   @Test

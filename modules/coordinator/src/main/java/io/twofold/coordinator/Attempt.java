@@ -36,6 +36,8 @@ public final class Attempt implements AttemptRef {
     /** See {@link StepAdmission}. */
     AWAITING_ADMISSION,
     EXECUTING,
+    /** See {@link ReadScheduler}. */
+    AWAITING_COHORT,
     CONFIRMING,
     /** The step has run, and its result awaits the confirmation of the coordinator's term. */
     CONFIRMING_TERM,
@@ -60,6 +62,9 @@ public final class Attempt implements AttemptRef {
   private boolean isLastStep;
   private boolean isStepConfirmed;
   private boolean isPreparing;
+
+  /** Whether this is a read that the {@link ReadScheduler} may defer, and that has met no lock. */
+  private boolean isDeferrable;
 
   private long decisionStartMs;
 
@@ -188,12 +193,16 @@ public final class Attempt implements AttemptRef {
           }
         }
       }
-      case ParticipantResponse.Waiting waiting -> rounds.recordLockWait(waiting);
+      case ParticipantResponse.Waiting waiting -> {
+        // Its keys are contended, so others would soon wait for its locks.
+        isDeferrable = false;
+        rounds.recordLockWait(waiting);
+      }
       case ParticipantResponse.Confirming confirming -> {
         if (phase == Phase.EXECUTING
             && confirming.requestNumber() == getRequestNumber()
             && termConfirmation == null) {
-          termConfirmation = new TermConfirmation(coordinator, confirming.lockToken());
+          termConfirmation = new TermConfirmation(coordinator, confirming.lockToken(), false);
         }
       }
       case ParticipantResponse.Preempt preempt -> {
@@ -361,6 +370,10 @@ public final class Attempt implements AttemptRef {
       coordinator.stageTimers.recordIfSampled(
           sequence, StageTimers.Stage.ADMISSION, nowMs - arrivalTimeMs);
     }
+    isDeferrable =
+        transaction instanceof OneShotTransaction
+            && transaction.key == null
+            && coordinator.readScheduler.onReadStarted();
     isStepConfirmed = false;
     rounds.startStep();
     if (tracedCalls != null && !work.isEmpty()) {
@@ -373,7 +386,8 @@ public final class Attempt implements AttemptRef {
     phase = roundPhase;
     if (phase == Phase.CONFIRMING) {
       endedHoldCountAtConfirm = coordinator.decisionGate.getEndedHoldCount();
-      if (needsTermConfirmation()) {
+      // That of a deferred read starts with the votes of its cohort, and so shares their wave.
+      if (needsTermConfirmation() && !isDeferrable) {
         getOrStartTermConfirmation();
       }
     }
@@ -516,11 +530,24 @@ public final class Attempt implements AttemptRef {
         return;
       }
     }
-    if (hasUnconfirmedRead() || (results != null && participants.hasFlagOnAny(WITHHOLDING))) {
-      startRound(Phase.CONFIRMING);
-    } else {
+    if (!hasUnconfirmedRead() && (results == null || !participants.hasFlagOnAny(WITHHOLDING))) {
       finishStep();
+    } else if (isDeferrable) {
+      phase = Phase.AWAITING_COHORT;
+      coordinator.readScheduler.runWithNextCohort(this::confirmDeferred);
+    } else {
+      startRound(Phase.CONFIRMING);
     }
+  }
+
+  private void confirmDeferred() {
+    if (phase == Phase.AWAITING_COHORT) {
+      startRound(Phase.CONFIRMING);
+    }
+  }
+
+  boolean isDeferrable() {
+    return isDeferrable;
   }
 
   /** Returns whether a read is not confirmed since the last lock was granted (R12, R13). */
@@ -554,7 +581,7 @@ public final class Attempt implements AttemptRef {
 
   private TermConfirmation getOrStartTermConfirmation() {
     if (termConfirmation == null) {
-      termConfirmation = new TermConfirmation(coordinator, LockToken.NONE);
+      termConfirmation = new TermConfirmation(coordinator, LockToken.NONE, isDeferrable);
     }
     return termConfirmation;
   }

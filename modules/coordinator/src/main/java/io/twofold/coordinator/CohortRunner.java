@@ -72,6 +72,7 @@ final class CohortRunner {
         || !coordinator.writeGroups.tryLead(work)) {
       return false;
     }
+    coordinator.readScheduler.onMemberStarted();
     long nowMs = loop.nowMs();
     Cohort cohort = cohorts.openCohort(nowMs, coordinator.getWallClockMs());
     Enlistments participants = cohort.participants;
@@ -261,5 +262,6 @@ final class CohortRunner {
         commitTimeMs,
         OneShotTransaction.listStepDigests(request));
     waves.addMember(attempt.sequence(), call);
+    coordinator.readScheduler.onMemberDecided();
   }
 }

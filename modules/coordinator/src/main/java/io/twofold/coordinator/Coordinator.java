@@ -84,6 +84,7 @@ public final class Coordinator {
   final AttemptPreloader preloader;
   final TransactionStarter starter;
   final CohortRunner cohortRunner;
+  final ReadScheduler readScheduler;
   final CallHandler callHandler;
 
   /** Counts an attempt from its prepare requests until it aborts or its commit is acknowledged. */
@@ -151,6 +152,8 @@ public final class Coordinator {
     inheritedCommitCounter = context.meters().counter("twofold.coordinator.inherited.commits");
     starter = new TransactionStarter(this, store, maxRunningTransactions);
     cohortRunner = new CohortRunner(this, store, context.meters());
+    readScheduler =
+ new ReadScheduler(store, cohortRunner.waves, context.settings().get(CoordinatorSettings.MAX_TICK_MS), context.meters());
     callHandler = new CallHandler(this, store, seenIds);
     responseHandler = new ResponseHandler(this, store, context.meters());
   }
@@ -294,6 +297,7 @@ public final class Coordinator {
     links.onTick();
     credits.onTick();
     cohortRunner.onTick();
+    readScheduler.onTick();
     table.sweep();
     links.refillResendBudget();
     commitDelivery.onTick(credits);

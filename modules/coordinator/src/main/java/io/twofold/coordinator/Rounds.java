@@ -226,7 +226,7 @@ final class Rounds {
     if (!attempt.isExecuting()) {
       boolean fetchesResults = participants.hasFlag(index, WITHHOLDING) && !attempt.isRejected();
       return new ParticipantRequest.Confirm(
-          attempt.attempt(), requestNumber, lockToken, fetchesResults);
+          attempt.attempt(), requestNumber, lockToken, fetchesResults, attempt.isDeferrable());
     }
     Transaction transaction = attempt.transaction;
     return coordinator
@@ -264,7 +264,7 @@ final class Rounds {
   }
 
   private boolean needsWaitReport(int index) {
-    return getWindow(index).needsWaitReport(participants.getSendSequence(index));
+    return attempt.isDeferrable() || getWindow(index).needsWaitReport(participants.getSendSequence(index));
   }
 
   private List<ShardId> listOtherVoters(int index) {

@@ -14,9 +14,13 @@ final class TermConfirmation {
   private boolean isConfirmed;
   private @Nullable Runnable callback;
 
-  TermConfirmation(Coordinator coordinator, long lockToken) {
+  TermConfirmation(Coordinator coordinator, long lockToken, boolean isDeferred) {
     this.lockToken = lockToken;
-    coordinator.confirmTerm(this::onConfirmed);
+    if (isDeferred) {
+      coordinator.readScheduler.confirmTermWithWave(this::onConfirmed);
+    } else {
+      coordinator.confirmTerm(this::onConfirmed);
+    }
   }
 
   void runWhenConfirmed(Runnable onConfirmed) {

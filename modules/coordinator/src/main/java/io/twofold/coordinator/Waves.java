@@ -53,6 +53,10 @@ final class Waves {
     memberCount++;
   }
 
+  boolean isWaveOpen() {
+    return openWave != null;
+  }
+
   boolean hasMember(long sequence) {
     return waves.stream().anyMatch(wave -> wave.sequences.contains(sequence));
   }

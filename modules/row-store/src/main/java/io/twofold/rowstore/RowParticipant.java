@@ -353,7 +353,11 @@ final class RowParticipant implements Participant<RowBranch> {
 
   @Override
   public void confirm(RowBranch branch) {
-    store.confirmTerm(branch::completeConfirmation);
+    if (branch.confirmsWithBatch()) {
+      store.confirmLeadership(branch::completeConfirmation);
+    } else {
+      store.confirmTerm(branch::completeConfirmation);
+    }
   }
 
   @Override

@@ -241,7 +241,7 @@ final class RowShardFixture implements ShardRouter {
     }
 
     Transaction confirm() {
-      send(new ParticipantRequest.Confirm(id, ++requestNumber, getLockToken(), false));
+      send(new ParticipantRequest.Confirm(id, ++requestNumber, getLockToken(), false, false));
       return this;
     }
 
@@ -294,7 +294,7 @@ final class RowShardFixture implements ShardRouter {
     }
 
     private List<byte[]> fetchResults() {
-      send(new ParticipantRequest.Confirm(id, ++requestNumber, getLockToken(), true));
+      send(new ParticipantRequest.Confirm(id, ++requestNumber, getLockToken(), true, false));
       return listResponses(ParticipantResponse.Confirmed.class).getLast().results();
     }
 

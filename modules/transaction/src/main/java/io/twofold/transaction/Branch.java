@@ -58,6 +58,7 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   boolean isUnansweredMember;
 
   boolean isWaitReported;
+  boolean confirmsWithBatch;
   boolean isDistributed = true;
 
   /** Whether the latest Execute ends with a prepare. */
@@ -238,6 +239,11 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   @Override
   protected final boolean isCommitting() {
     return isCommitting;
+  }
+
+  /** See {@link ParticipantRequest.Confirm#accompaniesBatch}. */
+  public final boolean confirmsWithBatch() {
+    return confirmsWithBatch;
   }
 
   @Override

@@ -249,15 +249,32 @@ public sealed interface ParticipantRequest extends AttemptMessage {
    * Asks whether everything read so far still holds (R12, R13). Answered by Confirmed or Refused.
    *
    * @param fetchesResults whether the reply is to carry the results that Executed has deferred
+   * @param accompaniesBatch whether prepares are about to be replicated, which can prove the
+   *     participant's leadership (R205). False before cluster version 8.
    */
-  record Confirm(AttemptId attempt, int requestNumber, long lockToken, boolean fetchesResults)
+  record Confirm(AttemptId attempt, int requestNumber, long lockToken, boolean fetchesResults, boolean accompaniesBatch)
       implements ParticipantRequest, Immutable {
     private static final int TYPE = 1;
+    private static final int FETCHES_RESULTS = 1;
+    private static final int ACCOMPANIES_BATCH = 2;
+
+    private static Confirm decode(ByteReader reader) {
+      AttemptId attempt = AttemptId.decode(reader);
+      int requestNumber = reader.readVarintAsInt();
+      long lockToken = LockToken.decode(reader);
+      int flags = reader.readByte();
+      return new Confirm(
+          attempt,
+          requestNumber,
+          lockToken,
+          (flags & FETCHES_RESULTS) != 0,
+          (flags & ACCOMPANIES_BATCH) != 0);
+    }
 
     @Override
     public void encode(ByteWriter writer) {
       LockToken.encode(lockToken, encodeHeader(TYPE, writer).writeVarint(requestNumber))
-          .writeBoolean(fetchesResults);
+          .writeByte((fetchesResults ? FETCHES_RESULTS : 0) | (accompaniesBatch ? ACCOMPANIES_BATCH : 0));
     }
   }
 
@@ -514,12 +531,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
         case ExecuteBatch.TYPE -> batch.decodeBatch(reader);
         case Commit.TYPE, Commit.TYPE_WITH_VOTERS ->
             commit.decodePositions(type == Commit.TYPE_WITH_VOTERS, reader).decode(reader);
-        case Confirm.TYPE ->
-            new Confirm(
-                AttemptId.decode(reader),
-                reader.readVarintAsInt(),
-                LockToken.decode(reader),
-                reader.readBoolean());
+        case Confirm.TYPE -> Confirm.decode(reader);
         case Abort.TYPE -> new Abort(AttemptId.decode(reader), reader.readVarint());
         case CreditProbe.TYPE -> new CreditProbe(AttemptId.decode(reader), reader.readInt());
         case Release.TYPE -> new Release(AttemptId.decode(reader), LockToken.decode(reader));

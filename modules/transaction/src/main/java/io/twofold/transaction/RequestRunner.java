@@ -232,6 +232,7 @@ final class RequestRunner<A extends Branch> {
   void confirm(A branch, int senderNodeId, Confirm request) {
     State state = request.fetchesResults() ? State.FETCHING : State.CONFIRMING;
     beginRequest(branch, senderNodeId, request.requestNumber(), state);
+    branch.confirmsWithBatch = request.accompaniesBatch();
     participant.confirm(branch);
   }
 

@@ -191,13 +191,13 @@ final class IntentRecoveryTest extends ParticipantFixture {
     Executed vote = prepare(get("a", ""), put("b", "1"));
     assertThat(vote.needsConfirmation()).isTrue();
     call(
-        new Confirm(vote.attempt(), 2, vote.lockToken(), false),
+        new Confirm(vote.attempt(), 2, vote.lockToken(), false, false),
         ParticipantResponse.Confirmed.class);
     startParticipant();
     runTransaction(put("a", "1"));
     participantNodeId = 1;
     assertThat(
-            call(new Confirm(vote.attempt(), 3, vote.lockToken(), false), Refused.class)
+            call(new Confirm(vote.attempt(), 3, vote.lockToken(), false, false), Refused.class)
                 .error()
                 .code())
         .isEqualTo(ErrorCode.LOCK_LOST);

@@ -267,6 +267,19 @@ final class CohortTest extends ScriptedCluster {
   }
 
   @Test
+  void memberGetsItsOwnResults() {
+    startCluster(StoreKind.ROWS);
+    Tally other = createTally(first.shard());
+    commit(other.add(7));
+
+    List<CompletableFuture<Reply>> replies =
+        submitCohort(index -> index == 1 ? other.read() : second.increment());
+
+    assertThat(Tally.parseCount(waitFor(replies.get(1)).results().getLast())).isEqualTo(7);
+    assertAllHaveStatus(replies, Status.COMMITTED);
+  }
+
+  @Test
   void memberWhoseVoteCoversAnUnconfirmedReadAwaitsItsConfirmation() {
     startCluster(StoreKind.DOCUMENTS);
     Tally checked = createTally(first.shard());
@@ -330,10 +343,6 @@ final class CohortTest extends ScriptedCluster {
   private CompletableFuture<Reply> submitMember(int index, int timeoutMs, Operation operation) {
     return submitToLeader(
         createOneShot("member-" + index, timeoutMs, first.increment(), operation));
-  }
-
-  private CompletableFuture<Reply> submitToLeader(Request request) {
-    return getLeader(COORDINATOR).node().transactions().submit(request);
   }
 
   /** Returns an inquiry about each member of a batch for {@link #first}. */

@@ -131,6 +131,10 @@ abstract class ScriptedCluster {
     return submit(createOneShot(id, LONG_TIMEOUT_MS, operations));
   }
 
+  final CompletableFuture<Reply> submitToLeader(Request request) {
+    return getLeader(COORDINATOR).node().transactions().submit(request);
+  }
+
   static Request createOneShot(String id, int timeoutMs, Operation... operations) {
     return new Request.OneShot(id, List.of(operations), timeoutMs);
   }

@@ -157,7 +157,10 @@ final class CohortRunner {
         cohorts.promoteMember(cohort, member).advanceIfAnswered();
       }
     }
-    commitCounter.increment(commitCount);
+    if (commitCount > 0) {
+      commitCounter.increment(commitCount);
+      waves.scheduleProposal(votedCohorts.getLast());
+    }
     votedCohorts.clear();
     votedMembers.clear();
     votedCalls.clear();

@@ -153,7 +153,11 @@ public final class Coordinator {
     starter = new TransactionStarter(this, store, maxRunningTransactions);
     cohortRunner = new CohortRunner(this, store, context.meters());
     readScheduler =
- new ReadScheduler(store, cohortRunner.waves, context.settings().get(CoordinatorSettings.MAX_TICK_MS), context.meters());
+        new ReadScheduler(
+            store,
+            cohortRunner.waves,
+            context.settings().get(CoordinatorSettings.MAX_TICK_MS),
+            context.meters());
     callHandler = new CallHandler(this, store, seenIds);
     responseHandler = new ResponseHandler(this, store, context.meters());
   }

@@ -1,14 +1,10 @@
 package io.twofold.coordinator;
 
-import io.twofold.replication.ReplicatedStore;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.twofold.runtime.Cancellable;
+import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a few one-shot reads among many writes send their Confirms with the next cohort, and confirm
@@ -78,7 +74,15 @@ final class ReadScheduler {
 
   /** Like {@link Coordinator#confirmTerm}, by the replication of a wave if one comes soon. */
   void confirmTermWithWave(Runnable onConfirmed) {
-    waveTasks.add(() -> store.confirmLeadership(onConfirmed));
+    waveTasks.add(
+        () -> {
+          if (waves.isWaveOpen()) {
+            // The wave is sent after this call, so the quorum that commits it confirms the term.
+            store.whenDurableDeferred(onConfirmed);
+          } else {
+            store.confirmTerm(onConfirmed);
+          }
+        });
     if (waves.isWaveOpen()) {
       waveTasks.runAll();
     }
@@ -91,5 +95,4 @@ final class ReadScheduler {
     writeCount = 0;
     readCount = 0;
   }
-
 }

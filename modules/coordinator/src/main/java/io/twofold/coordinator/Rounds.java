@@ -264,7 +264,8 @@ final class Rounds {
   }
 
   private boolean needsWaitReport(int index) {
-    return attempt.isDeferrable() || getWindow(index).needsWaitReport(participants.getSendSequence(index));
+    return attempt.isDeferrable()
+        || getWindow(index).needsWaitReport(participants.getSendSequence(index));
   }
 
   private List<ShardId> listOtherVoters(int index) {

@@ -57,13 +57,16 @@ public final class CommitDelivery {
     this.encoder = new CommitBatchEncoder(this::getStream, store);
   }
 
-  /** Logs the votes of a commit, in the same loop callback as its outcome. */
+  /**
+   * Logs the votes of a commit, in the same loop callback as its outcome. The caller has the
+   * store's batch proposed.
+   */
   public void addCommit(CommitRecord commit) {
     commitLog.addCommit(commit);
     encoder.addCommit(commit);
     if (encoder.getCommitCount() == 1) {
       store.writeAtBatchEnd(() -> unsentBatches.add(encoder.closeBatch(commitLog.closeWave())));
-      store.whenDurable(() -> sendBatch(unsentBatches.remove()));
+      store.whenDurableDeferred(() -> sendBatch(unsentBatches.remove()));
     }
   }
 

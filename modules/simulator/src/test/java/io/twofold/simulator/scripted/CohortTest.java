@@ -1,8 +1,5 @@
 package io.twofold.simulator.scripted;
 
-import io.twofold.simulation.SimulatedWorld;
-import io.twofold.snapshot.cut.ShardRequest;
-import io.twofold.transaction.ExecuteBatch;
 import static io.twofold.simulator.scripted.Messages.matchEndpoint;
 import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static io.twofold.simulator.scripted.Messages.matchResponses;
@@ -16,7 +13,10 @@ import io.twofold.model.Status;
 import io.twofold.replication.Endpoint;
 import io.twofold.simulation.Envelope;
 import io.twofold.simulation.Interceptor;
+import io.twofold.simulation.SimulatedWorld;
 import io.twofold.simulator.Host;
+import io.twofold.snapshot.cut.ShardRequest;
+import io.twofold.transaction.ExecuteBatch;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantRequest.Commit;
 import io.twofold.transaction.ParticipantRequest.Execute;
@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 final class CohortTest extends ScriptedCluster {
   private static final String COMMITS = "twofold.coordinator.cohort.commits";
   private static final String PROMOTIONS = "twofold.coordinator.cohort.promotions";
-  private static final int COUNT = 8;
+  private static final int COUNT = 20;
 
   /** Far below every timeout, resend and election. */
   private static final int HEALTHY_COMMIT_MS = 20;
@@ -89,6 +89,25 @@ final class CohortTest extends ScriptedCluster {
     repair.run();
     assertThat(waitFor(delayed).status()).isEqualTo(Status.COMMITTED);
     assertThat(readCounts(first, second, document)).containsExactly((long) COUNT, COUNT - 1L, 1L);
+  }
+
+  @Test
+  void waveOfALargeCohortStaysOpenOnlyBriefly() {
+    startCluster(StoreKind.ROWS);
+    Interceptor requests = network.hold(matchRequests(Execute.class, second.shard()));
+    Interceptor votes = network.hold(matchResponses(Executed.class, first.shard()));
+    Interceptor commits = network.record(matchRequests(Commit.class, first.shard()));
+    List<CompletableFuture<Reply>> replies =
+        submitCohort(index -> (index < COUNT / 2 ? first : second).increment());
+    waitUntilCaptured(requests, votes);
+
+    votes.release();
+    world.runFor(1);
+    assertThat(commits.messages()).isEmpty();
+    world.runFor(5);
+
+    assertThat(replies.subList(0, COUNT / 2)).allMatch(CompletableFuture::isDone);
+    assertThat(replies.subList(COUNT / 2, COUNT)).noneMatch(CompletableFuture::isDone);
   }
 
   @Test
@@ -250,7 +269,7 @@ final class CohortTest extends ScriptedCluster {
     Interceptor requests = network.hold(matchRequests(Execute.class, first.shard()));
     long nowMs = SimulatedWorld.START_WALL_CLOCK_MS + world.nowMs();
     List<CompletableFuture<Reply>> replies =
-        IntStream.range(0, 2 * COUNT)
+        IntStream.range(0, COUNT)
             .mapToObj(index -> "member@" + (nowMs - 100L * index))
             .map(id -> submitToLeader(createOneShot(id, LONG_TIMEOUT_MS, first.increment())))
             .toList();

@@ -1,0 +1,96 @@
+# Cohorts
+
+In 0.7.0 a check-in cost 73 µs of CPU time, against a floor of 11, and three rounds of local tuning changed little. Each transaction had its own attempt,
+up to eight messages in phase one, and its own commit record. [The internals page](../docs/internals/cohorts.md) has the result.
+
+## The prototype
+
+A prototype ran a tick's check-ins as *one* attempt, with one vote for each participant and one decision. A member that met a lock was excluded and ran again.
+It could not recover, its followers applied nothing, and its generator delayed conflicting check-ins. On 13 cores, in µs for each further check-in:
+
+| Stage | 0.7.0 | Prototype |
+|---|--:|--:|
+| Generator, client library, gRPC | 5.1 | 2.4 |
+| Gateway and binding | 4.6 | 2.8 |
+| Coordinator | 6.7 | 0.7 |
+| Outcome storage | 3.3 | 0.3 |
+| Row participant | 8.2 | 4.5 |
+| Document participant and store | 8.0 | 5.8 |
+| Raft, log, apply, checkpoints | 8.3 | 3.6 |
+| Peer network | 3.0 | 1.0 |
+| Loops, kernel, collector | 4.6 | 2.3 |
+| Total | 51.4 | 23.5 |
+
+0.7.0 also had 4.2 cores of fixed cost: about 240 µs for each sync, 43 for each peer frame and 18 for each wake-up. Of about 80 µs at 120,000/s, the prototype's cohorts gained 10 to 13,
+templated frames 4.8, idle followers 4.7, reads as members 1.6 and outcome blocks 1.3. Locks in primitive arrays gained nothing.
+
+It failed in two ways that decided the design:
+
+- **Exclusion collapses.** A longer lock hold excludes more members, whose reruns lengthen it. It collapsed between 240,000 and 280,000/s, and committed 140,000/s under the key contention of 1,000,000/s.
+- **One decision waits for the slowest shard.** A cohort spans all shards, and on separate machines one is nearly always slow.
+
+## The design
+
+A cohort is a compressed run of ordinary attempts. Each batch expands to the messages of 0.7.0, so inquiries, deadlock probes, cuts, splits, recovery and the feed needed no new rule.
+The coordinator keeps a member in arrays while only yes votes arrive, and otherwise builds the `Attempt` that it would have had.
+
+| Not built | Why |
+|---|---|
+| Commits as bitmaps | A commit must name each prepare by its token (R6), since the document participant recovers nothing. `Commit` already was one message for each participant and entry. |
+| Reads that prepare, as in the prototype | A document has one intent, so its readers would exclude each other, and a read would need disk space. |
+| Promotion at the age of 75 ms, when attempts get their first tick | Credits allow queues of 100 ms, so every member would take the slow path at saturation. |
+| Write groups as members | A group's members share one lock and one prepare, so it is one attempt. That attempt joins the batches. |
+
+## Each change's own gain
+
+Nine nodes on 14 cores of a busy machine, three coordinator shards, 500,000 vehicles, with ticks and outcome blocks. The variants took turns every 3 s within one run, five times each.
+The figures are medians in µs for each check-in, generator included and JIT excluded. Every audit passed.
+
+| At 150,000/s, each with the previous | Total | Range | Coordinator loops |
+|---|--:|--:|--:|
+| A message for each attempt | 59.3 | 53.5 to 61.2 | 10.9 |
+| `ExecuteBatch` and `Votes` | 59.1 | 54.8 to 60.9 | 10.9 |
+| One commit record for each wave | 58.5 | 55.8 to 59.6 | 10.6 |
+| Members in arrays | 56.5 | 55.8 to 60.7 | 9.9 |
+
+**I expected 10 µs, and measured 3, which is within the range of the runs.** The participants were not yet optimized for batches, and still gave each member its own branch and prepare record.
+A message of 0.7.0 was already only an append to a shared frame. The prototype's gain came from having no vote, token, branch or record for each member, and not from fewer messages.
+
+What did count at moderate rates was the number of *phases* in a tick, each of which costs a frame and a wake-up for every pair of nodes. The 5% of reads caused about 45% of all frames at 40,000/s,
+since their `Confirm`s, Raft heartbeats and `Release`s fell between the phases of the writes. And the votes of three document nodes made two waves in each tick.
+
+| Each with the previous | 40,000/s | Range | p50; p99, ms | 150,000/s | p50; p99, ms |
+|---|--:|--:|--:|--:|--:|
+| Cohorts | 134.6 | 111 to 140 | 9.5; 17.1 | 59.1 | 21.8; 35.2 |
+| Reads are confirmed with the next cohort (R205) | 123.1 | 107 to 124 | 9.4; 16.5 | 61.9 | 23.2; 36.6 |
+| A wave stays open for up to 2 ms | 109.3 | 94 to 119 | 9.5; 15.7 | 59.0 | 23.6; 35.8 |
+
+Together they save a core of 5.4 at 40,000/s. At 150,000/s these 14 cores are busy, and the paced loops merge the phases anyway.
+A deferred read holds its shared locks a tick longer. So only rare reads are deferred, and none that has waited for a lock, which is how a contended key shows.
+
+Sending the `Confirm` with the batch is not enough: a follower answers a new read round at once, before its sync, which is one more frame. So the message asks the participant to use the entry's commit as the proof.
+
+**Sampling profilers are biased under ticks.** CPU timers fire on the kernel's 4 ms tick, which is locked in phase with a tick of 8 ms. A profile had 6.7 µs for loops that used 9.9, and nearly missed the start of each burst. The tables use `schedstat`.
+
+## Mutations
+
+Each was run against the scripted tests, and against 20 simulator seeds.
+
+| Mutation | Scripted test that fails | Failed seeds |
+|---|---|--:|
+| R200: a member is decided at its first vote | `CohortTest` | 17 |
+| R200: a repeated vote counts | `CohortTest` | 1 |
+| R201: a lookup by id misses members | `CohortTest` | 9 |
+| R201: no promotion by age or deadline | `CohortTest` | 3 |
+| R201: a vote with results is plain | `CohortTest` | 13 |
+| R201: a vote that needs confirmation is plain | `CohortTest` | 0 |
+| R201: a member commits during a cut | `CohortTest` | 0 |
+| R201: an expired member commits | `CohortTest` | 0 |
+| R201: a member commits after a schema change | `SchemaChangeTest` | 0 |
+| A member ignores its participants' feed stamps | `FeedTest` | 0 |
+| R202: a request overtakes the batch | `CohortTest` | 0 |
+| R203: only a wave's first commit is recovered | `CohortTest` | 0 |
+| R204: a running member is presumed aborted | `CohortTest` | 1 |
+| R204: a decided member is presumed aborted | `CohortTest` | 0 |
+
+`OverloadGoodputTest` slowed a participant by 5 ms for each message, which batches defeated. It now charges that for each member.

@@ -252,7 +252,12 @@ public sealed interface ParticipantRequest extends AttemptMessage {
    * @param accompaniesBatch whether prepares are about to be replicated, which can prove the
    *     participant's leadership (R205). False before cluster version 8.
    */
-  record Confirm(AttemptId attempt, int requestNumber, long lockToken, boolean fetchesResults, boolean accompaniesBatch)
+  record Confirm(
+      AttemptId attempt,
+      int requestNumber,
+      long lockToken,
+      boolean fetchesResults,
+      boolean accompaniesBatch)
       implements ParticipantRequest, Immutable {
     private static final int TYPE = 1;
     private static final int FETCHES_RESULTS = 1;
@@ -274,7 +279,8 @@ public sealed interface ParticipantRequest extends AttemptMessage {
     @Override
     public void encode(ByteWriter writer) {
       LockToken.encode(lockToken, encodeHeader(TYPE, writer).writeVarint(requestNumber))
-          .writeByte((fetchesResults ? FETCHES_RESULTS : 0) | (accompaniesBatch ? ACCOMPANIES_BATCH : 0));
+          .writeByte(
+              (fetchesResults ? FETCHES_RESULTS : 0) | (accompaniesBatch ? ACCOMPANIES_BATCH : 0));
     }
   }
 

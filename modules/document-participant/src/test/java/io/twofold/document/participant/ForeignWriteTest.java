@@ -29,7 +29,9 @@ final class ForeignWriteTest extends ParticipantFixture {
     Executed secondRead = call(createSecondRequest(Mode.LOCK, get("b", "")), Executed.class);
 
     Refused refusal =
-        call(new Confirm(secondRead.attempt(), 3, secondRead.lockToken(), false, false), Refused.class);
+        call(
+            new Confirm(secondRead.attempt(), 3, secondRead.lockToken(), false, false),
+            Refused.class);
 
     assertThat(refusal.error().code()).isEqualTo(ErrorCode.LOCK_LOST);
   }
@@ -51,7 +53,9 @@ final class ForeignWriteTest extends ParticipantFixture {
     store.outage = "the database is unreachable";
 
     Refused refusal =
-        call(new Confirm(firstRead.attempt(), 2, firstRead.lockToken(), false, false), Refused.class);
+        call(
+            new Confirm(firstRead.attempt(), 2, firstRead.lockToken(), false, false),
+            Refused.class);
 
     assertThat(refusal.error().code()).isEqualTo(ErrorCode.UNAVAILABLE);
   }

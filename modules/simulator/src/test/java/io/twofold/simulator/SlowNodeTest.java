@@ -91,6 +91,21 @@ class SlowNodeTest {
     assertThat(countMoves()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {600, 700, 800})
+  void nodeWhoseLinksRecoverSlowlyFromOnePauseDoesNotBackOff(int pauseMs) {
+    world.getNode(6).pause();
+    world.runFor(pauseMs);
+    world.network().setSendDelayMs(6, 350);
+    world.getNode(6).resume();
+    world.runFor(400);
+    world.network().setSendDelayMs(6, 0);
+    world.runFor(5_000);
+
+    assertThat(countMoves()).isPositive();
+    assertThat(countLeaderships()).containsExactly(2, 2, 2);
+  }
+
   @Test
   void evenlySlowNodesMoveNothing() {
     slowDown(6, 50, 100);

@@ -21,6 +21,9 @@ public final class SlownessDetector {
    */
   private static final int LONG_SYNC_INTERVALS = 30;
 
+  /** For this long after a pause, the node's links may be impaired by its backlog. */
+  private static final int PAUSE_RECOVERY_INTERVALS = 20;
+
   /** A queue counts once it has never drained for so long, since a backlog moves among nodes. */
   private static final int STANDING_QUEUE_INTERVALS = 50;
 
@@ -81,14 +84,16 @@ public final class SlownessDetector {
     machineMs = wakeUps.computeTypicalMs() + Math.max(syncs.computeTypicalMs(), stallMs);
     double standingQueueMs = queues.computeMinMs(STANDING_QUEUE_INTERVALS);
     queueMs = standingQueueMs < MIN_STANDING_QUEUE_MS ? 0 : standingQueueMs;
-    leadingMs = Math.max(isBackingOff ? leadingMs : 0, queueMs + waits.linkMs);
+    boolean hasPaused = wakeUps.computeMaxMs(PAUSE_RECOVERY_INTERVALS) >= Heartbeat.INTERVAL_MS;
+    long linkMs = hasPaused ? 0 : waits.linkMs;
+    leadingMs = Math.max(isBackingOff ? leadingMs : 0, queueMs + linkMs);
     double peakSyncMs = syncs.computeMaxMs(LONG_SYNC_INTERVALS);
     double longSyncMs = peakSyncMs < Heartbeat.INTERVAL_MS ? 0 : peakSyncMs;
     expectedMs =
         Math.max(machineMs, Math.max(longSyncMs, (double) waits.pendingSyncMs))
             + Math.max(leadingMs, queues.computeMinMs(STALL_INTERVALS));
     isSlow =
-        waits.linkMs > 0
+        linkMs > 0
             || (isSlow
                 ? isStillSlower(getLatencyMs(), reference.lowerMedianMs)
                 : isMuchSlower(getLatencyMs(), reference.lowerMedianMs));

@@ -51,6 +51,7 @@ public final class RaftReplica implements RaftGroup {
   private final SnapshotReceiver snapshotReceiver;
   private final DiskRecovery recovery;
   private final ProbeResponder probeResponder;
+  private final VoteConfirmation voteConfirmation;
 
   private final List<Cancellable> registrations = new ArrayList<>();
 
@@ -65,6 +66,11 @@ public final class RaftReplica implements RaftGroup {
 
   private @Nullable PendingRepair pendingRepair;
 
+  /** The last request that {@link #voteConfirmation} has delayed. */
+  private @Nullable DelayedVote delayedVote;
+
+  private record DelayedVote(int candidateNodeId, VoteRequest request) {}
+
   private record PendingRepair(long damagedIndex, Runnable onRepaired) {}
 
   private RaftReplica(ReplicaState state, StateMachine stateMachine, long checkpointIndex) {
@@ -74,6 +80,7 @@ public final class RaftReplica implements RaftGroup {
     this.checkpointer = new Checkpointer(state, stateMachine, applier);
     this.snapshotReceiver = new SnapshotReceiver(state, stateMachine, applier, checkpointer);
     this.recovery = new DiskRecovery(state, stateMachine::getInheritance, this::becomeFollower);
+    this.voteConfirmation = new VoteConfirmation(state);
     this.probeResponder = new ProbeResponder(state, recovery);
     int timeoutMultiplier = state.getTerm() == 0 ? BOOTSTRAP_TIMEOUT_MULTIPLIER : 1;
     this.role = new Follower(state, applier, timeoutMultiplier, this::onElectionTimeout);
@@ -440,6 +447,13 @@ public final class RaftReplica implements RaftGroup {
     if (wasProbing) {
       campaignIfUncontested();
     }
+    DelayedVote delayed = delayedVote;
+    if (delayed != null
+        && delayed.request.term() == state.getTerm()
+        && recovery.permitsFollowing()
+        && voteConfirmation.tryAddReply(senderNodeId, reply)) {
+      onVoteRequest(delayed.candidateNodeId, delayed.request);
+    }
   }
 
   private void onVoteRequest(int candidateNodeId, VoteRequest request) {
@@ -458,6 +472,13 @@ public final class RaftReplica implements RaftGroup {
         state.send(candidateNodeId, grant);
       }
     } else if (votedFor == HardState.NO_VOTE || votedFor == candidateNodeId) {
+      if (recovery.getStatus() instanceof ReplicaStatus.Active active
+          && active.isProbeWaived()
+          && !voteConfirmation.tryConfirmVote(candidateNodeId)) {
+        delayedVote = new DelayedVote(candidateNodeId, request);
+        return;
+      }
+      delayedVote = null;
       state.saveVote(request.term(), candidateNodeId);
       (role instanceof Follower follower ? follower : becomeFollower()).onVoteGranted();
       state.whenSynced(() -> state.send(candidateNodeId, grant));

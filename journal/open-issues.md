@@ -22,7 +22,6 @@ None is known.
 | New bounds exclude a former default, or a changed default needs a tablespace's privilege. | [A lead](leads/postgresql.md), [`tables10-1`](bugs/changed-default-needed-an-unreported-privilege.md) | None has been written: the first was seen once, and the second found by reading |
 | A database fails briefly after a reboot and a recovery. | [Seed 810004461](bugs/lease-was-delayed-after-a-recovery.md) | None has been written. That seed shows it |
 | A replay meets a rejected row of a table that is being detached, one that a split has moved, or too many for its memory, or a rule that stops a table's writes. | [`tables7-3`](bugs/replay-stopped-on-a-rejected-row.md) | `RejectedFlushTest.rowThatAPromotedStandbyRejectsDuringADetachmentHoldsBackOnlyItsTable`. It shows only the detachment |
-| Deadlock probes outnumber the remembered visits. | [Seed 810001723](bugs/deadlock-probes-multiplied.md) | None has been written. That seed shows it |
 | Thousands of index lookups a second run on a hundred shards. | [Indexes](indexes.md#the-fan-out) | None: the simulator does not model CPU time, and on real processes the result depends on the machine |
 | MongoDB returns to a state from before an attachment, a foreign write, a detachment or a split, or a former primary whose timeline the role cannot read starts again. | [Timelines](bugs/former-primary-without-wal-functions-was-used.md), [`transfer6-12`](bugs/state-before-an-attachment-stopped-every-collection.md) | `DeferredWritesTest.stateFromBeforeAnAttachmentStopsNoOtherCollection`, `ListedStandbyTest.formerPrimaryIsRefusedWithoutAReadableTimeline`. None for the other states, where the stop is the safe result |
 | MongoDB returns to a state from before a creation that stayed pending while MongoDB was reachable. | [`clients10-5`](bugs/pending-creation-prevented-a-replay.md) | `DeferredWritesTest.creationThatStaysPendingPreventsNoReplay` |

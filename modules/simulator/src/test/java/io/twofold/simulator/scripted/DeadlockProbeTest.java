@@ -16,6 +16,7 @@ import io.twofold.simulation.Interceptor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -205,8 +206,8 @@ final class DeadlockProbeTest extends ScriptedCluster {
     assertThat(waitFor(replies.older()).isCommitted()).isTrue();
   }
 
-  private String beginOn(int shardIndex, Operation operation) {
-    return beginWith(createIdOn(getCoordinator(shardIndex)), operation);
+  private String beginOn(int shardIndex, Operation... operations) {
+    return beginWith(createIdOn(getCoordinator(shardIndex)), operations);
   }
 
   private long countVictims() {
@@ -219,5 +220,29 @@ final class DeadlockProbeTest extends ScriptedCluster {
 
   private static boolean isDeadlockMessage(Envelope envelope) {
     return Endpoint.DEADLOCK_PROBES.hasAddress(envelope.address());
+  }
+
+  /** Each layer's two transactions share a lock that both of the previous layer wait for. */
+  @Test
+  void probesDoNotMultiplyOnceTheirVisitsAreEvicted() {
+    world.setLimits(
+        limit -> limit.name().equals("deadlock_probe_visits") ? 2 : limit.defaultValue());
+    startCoordinatorShards(StoreKind.ROWS);
+    int layerCount = 15;
+    List<Tally> rows =
+        Stream.generate(() -> createTally(first.shard())).limit(2 * layerCount).toList();
+    List<String> handles = new ArrayList<>();
+    for (int index = 0; index < rows.size(); index++) {
+      handles.add(beginOn(index, rows.get(index).read(), rows.get(index ^ 1).read()));
+    }
+    Interceptor messages = network.record(DeadlockProbeTest::isDeadlockMessage);
+
+    for (int index = 0; index < rows.size() - 2; index++) {
+      var _ = submit(createStep(handles.get(index), 2, rows.get(index + 2).readForUpdate()));
+    }
+    world.runFor(100);
+
+    assertThat(messages.messages().size()).isBetween(1, 3_000);
+    assertThat(countVictims()).isZero();
   }
 }

@@ -4,7 +4,6 @@ import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.EventLoop;
-import io.twofold.runtime.InternalLimit;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.deadlock.DeadlockMessage.Cycle;
 import io.twofold.transaction.deadlock.DeadlockMessage.Holder;
@@ -16,10 +15,8 @@ import io.twofold.transaction.lock.ProbeStarter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -32,23 +29,19 @@ import org.jspecify.annotations.Nullable;
  * grant starts a new probe. So the length of a queue adds no message.
  */
 public final class DeadlockProber implements ProbeStarter {
-  /** An evicted visit costs only duplicate messages, since a path contains no attempt twice. */
-  private static final InternalLimit MAX_VISIT_COUNT =
-      new InternalLimit("deadlock_probe_visits", 4_096, 16);
-
-  private record Visit(long probeId, long queueNumber) {}
 
   private record Destination(int nodeId, ShardId coordinator) {}
 
   private final EventLoop loop;
   private final ShardRouter router;
   private final Function<AttemptId, @Nullable LockOwner> ownerLookup;
-  private final SequencedSet<Visit> visits = new LinkedHashSet<>();
+  private final ProbeVisits visits;
 
   public DeadlockProber(
       EventLoop loop, ShardRouter router, Function<AttemptId, @Nullable LockOwner> ownerLookup) {
     this.loop = loop;
     this.router = router;
+    this.visits = new ProbeVisits(loop);
     this.ownerLookup = ownerLookup;
   }
 
@@ -96,10 +89,7 @@ public final class DeadlockProber implements ProbeStarter {
         break;
       }
     }
-    if (path.isExtensible() && visits.add(new Visit(probeId, wait.getQueueNumber()))) {
-      if (visits.size() > loop.getLimit(MAX_VISIT_COUNT)) {
-        visits.removeFirst();
-      }
+    if (path.isExtensible() && visits.tryAddVisit(probeId, wait.getQueueNumber(), members.size())) {
       sendProbe(probeId, path, wait.listBlockers());
     }
   }

@@ -18,6 +18,21 @@ It has one process for each shard. With Raft, these questions remained:
 | What about a split's child? | It asks like any shard. Its inherited position arrives beyond the cut, and without a request it never became ready: 8 of 300 seeds. | An undecided child is a new group, and a decided one asks only once a voter has inherited. |
 | May a replica with a lost checkpoint ask? | Never, since its floor passes the cut. Groups of two then waited for ever: 4 of 600 seeds of `RandomFaultTest`. | It asks unless most voters are damaged. |
 
+## The time of a power loss
+
+Simulated milliseconds from the reboot to the first commit on three shards: the median of nine, and the range.
+
+| Reboot of | 0.7.0 | With epochs |
+|---|---|---|
+| 3 nodes | 2,164 (2,121 to 2,211) | 2,090 (2,065 to 2,116) |
+| 9 nodes | 2,166 (2,144 to 2,252) | 2,115 (2,090 to 2,206) |
+| 5 nodes, five replicas | 2,162 (2,132 to 2,167) | 2,106 (2,074 to 2,210) |
+| 9 nodes with external databases | 3,086 (3,039 to 3,222) | 3,081 (3,057 to 3,163) |
+| The 3 row nodes of 9 | 440 (329 to 539) | 324 (215 to 340) |
+| 3 nodes, one replica | 1,988 (1,957 to 2,038) | 2,074 (2,022 to 2,144) |
+
+The preferred voter with the newest log campaigns at once, which saves more than the epoch takes. An only replica had no election timeout to save. Most of each time is the 2 s in which a node listens for unknown members, or the 3 s of the lease.
+
 ## Costs
 
 - Each epoch reconnects all nodes, and needs the metadata shard.

@@ -27,3 +27,5 @@ The script passes with `cluster add` and with the pause. The 1,000 seeds from 10
 | All images restart while the member is down. | They serve until it returns. | `stopForAnOlderCopyNamesTheMemberAndEndsWithARestartWithoutIt` shows it, as the price of a stop that can be ended |
 | The images add the member before it returns. | They report no loss, and try to move shards to it. After 256 further changes their log no longer shows the lack, and it deletes its replicas. | `imagesThatAddTheMemberBeforeItsReturnStop`, expected to fail |
 | `cluster recover --salvage` runs during this stop. | It does not ask the member, finds no loss, and the stop continues. | `imagesThatPassedTheVersionOfTheMemberCanBeSalvaged`, expected to fail |
+
+**Closed** by [the restart epoch](../restart-epoch.md), which replaces the mechanism above.

@@ -9,3 +9,5 @@ A lead of a tester of the fixes of repairs, reproduced in the simulator. It is o
 **Not tried.** Letting the child inherit its parent's coverage. That changes the detection of old disks, to spare a resend.
 
 **Test.** `SplitFaultTest.splitRefusesNoTransactionWhileAMemberIsDownSinceAPowerLoss` is expected to fail.
+
+**Closed** by [the restart epoch](../restart-epoch.md), which replaces the mechanism above.

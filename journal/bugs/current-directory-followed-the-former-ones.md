@@ -9,3 +9,5 @@
 **Why it is open.** Keeping the refusal for the life of a process would not help, since the restarted node never saw that majority and can lead. The former replicas would have to stop and store why, on the peers' last answers about their directories. An outdated answer would then stop a healthy shard for good, so that was not built. The refusal now says to stop all nodes first, after which the current directories serve the commit.
 
 **Test.** `IsolatedCopyTest.currentDirectoryThatReturnsBesideAFormerOneServesNoStaleRead`, expected to fail.
+
+**Closed** by [the history of starts](../start-history.md), which replaces the mechanism above.

@@ -21,3 +21,5 @@ The tests are `formerDirectoriesThatStartDuringAnOutageOfTheDatabasesServeNoStal
 **What remains.** A restart once the database answers forgets that start: `formerDirectoriesThatRestartAfterAnOutageOfTheDatabasesServeNoStaleRead` is expected to fail. By reading, an unmoved node that has kept running keeps its lease too.
 No proof excludes a fix. Every start would have to await its peers' holders before it takes the lease, and a holder would have to give up its lease on what its peers last answered. An outdated answer would then stop a healthy node, so that was not built.
 Directories that were left under release 0.6.0 are not recorded, and an only replica has no majority to wait for.
+
+**Closed** by [the history of starts](../start-history.md), which replaces the mechanism above.

@@ -9,3 +9,5 @@
 **Not tried.** Stopping when the register lacks a change of a copy, which `ChangeLog.lacksChangeOf` can tell. An isolated copy of the cluster that has changed any schema or setting could then stop its original for good, which is worse. [The comparison of versions](images-of-all-founders-served-beside-a-later-member.md) was rejected for the same reason.
 
 **Test.** `LostMemberTest.imagesThatLackOnlyASchemaChangeStop`, expected to fail.
+
+**Closed** by [the restart epoch](../restart-epoch.md), which replaces the mechanism above.

@@ -28,3 +28,5 @@ In the 2,400 seeds from 1010000001, no node sent the notice or refused a copy. O
 **Cost.** A healthy cluster sends no further message. A node from another history of the cluster, which added it, stops the cluster [until a restart without it](adding-a-lost-member-deleted-its-replicas.md). If the images have passed its version, `cluster recover` does not ask that node, and reports no loss.
 
 **What remains.** If the metadata shard has left all nodes that the images know, its real leader lacks nothing, and a shard that has not moved keeps serving. `LostMemberTest.imagesOfStoreNodesStopWhenTheLaterCoordinatorsReturn` is expected to fail. The images' own leader cannot report that: it does not know whether any shard still runs on them, and its notice would stop a healthy cluster beside drained founders.
+
+**Closed** by [the restart epoch](../restart-epoch.md), which replaces the mechanism above.

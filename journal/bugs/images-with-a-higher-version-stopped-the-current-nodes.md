@@ -13,3 +13,5 @@
 **Cost.** A node that has missed a drained node's return to service learns of its leaderships one exchange of the metadata later.
 
 **What remains.** The notice stops the current nodes while the images run: `LostMemberTest.imagesThatKnowOneCurrentNodeDoNotStopIt` is expected to fail. Ignoring a former holder's notice needs a proof that its coordinator has aborted no prepare on the current nodes. By reading, images of a former holder that is not drained can still hide the leaders.
+
+**Closed** by [the restart epoch](../restart-epoch.md), which replaces the mechanism above.

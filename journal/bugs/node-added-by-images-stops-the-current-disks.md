@@ -9,3 +9,5 @@
 **Why it is open.** Each history has commits that the other lacks, and no node can tell which one the operator means to keep. Ignoring such a copy would bring back [`repairs10-5`](images-that-added-a-node-never-stopped.md).
 
 **Test.** `LostMemberTest.nodeThatTheImagesHaveAddedDoesNotStopTheCurrentDisks` is expected to fail.
+
+**Closed** by [the restart epoch](../restart-epoch.md), which replaces the mechanism above.

@@ -21,3 +21,5 @@ So they either serve in both, or refuse in both every transaction with that vote
 So did a read after 3 s, if both shards had committed another transaction first: the voter then holds a position of a later term, and never records the lost one. The change was discarded.
 
 Only the voter can tell the runs apart, when the commit arrives. It would have to store the other shard's gaps in its log before it counts as compared, and check each commit against them. That needs a new message and stored state, and was not built.
+
+**Closed** by [the restart epoch](../restart-epoch.md), which replaces the mechanism above.

@@ -82,7 +82,6 @@ final class CohortRunner {
 
     ExecuteBatcher batcher = coordinator.links.batcher;
     batcher.beginMember(sequence, work.catalogVersion(), cohort.startTimeMs, 0, false);
-    batcher.setVoters(participants, startIndex, participants.count());
     int timeoutMs = (int) (call.deadlineMs - nowMs);
     ByteSlice commands = new ByteSlice();
     for (int index = startIndex; index < participants.count(); index++) {

@@ -1,7 +1,5 @@
 package io.twofold.coordinator;
 
-import static io.twofold.coordinator.Enlistments.WRITTEN;
-
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
@@ -67,11 +65,6 @@ final class ExecuteBatcher {
   private long ageMs;
   private boolean isGroup;
 
-  /** The shards that the transaction prepares on, in the first {@link #voterCount} elements. */
-  private int[] voterCodes = new int[0];
-
-  private int voterCount;
-
   /** {@code sender} takes a message and its participant's shard code. */
   ExecuteBatcher(EventLoop loop, int coordinatorShard, long term, ObjIntConsumer<Message> sender) {
     this.loop = loop;
@@ -100,19 +93,6 @@ final class ExecuteBatcher {
     this.stepStartTimeMs = stepStartTimeMs;
     this.ageMs = ageMs;
     this.isGroup = isGroup;
-    voterCount = 0;
-  }
-
-  /** Names the attempt's voters: the written shards from {@code startIndex} to {@code endIndex}. */
-  void setVoters(Enlistments participants, int startIndex, int endIndex) {
-    if (voterCodes.length < endIndex - startIndex) {
-      voterCodes = new int[endIndex - startIndex];
-    }
-    for (int index = startIndex; index < endIndex; index++) {
-      if (participants.hasFlag(index, WRITTEN)) {
-        voterCodes[voterCount++] = participants.getShardCode(index);
-      }
-    }
   }
 
   void addPart(
@@ -121,7 +101,7 @@ final class ExecuteBatcher {
     ByteWriter writer = batch.bytes;
     ExecuteBatch.encodeMember(
         sequence - batch.lastSequence, mode, isWaitReported, isGroup, timeoutMs, ageMs, writer);
-    encodeOtherVoters(shardCode, mode == Mode.PREPARE ? voterCount : 0, writer);
+
     writer.writeBytes(commands);
     batch.lastSequence = sequence;
     if (++batch.memberCount == MAX_MEMBER_COUNT || writer.size() >= maxBatchBytes) {
@@ -134,15 +114,6 @@ final class ExecuteBatcher {
     Batch batch = shardCode < batchesByShardCode.length ? batchesByShardCode[shardCode] : null;
     if (batch != null) {
       flushBatch(batch);
-    }
-  }
-
-  private void encodeOtherVoters(int receiverCode, int count, ByteWriter writer) {
-    writer.writeVarint(Math.max(0, count - 1));
-    for (int index = 0; index < count; index++) {
-      if (voterCodes[index] != receiverCode) {
-        writer.writeVarint(voterCodes[index]);
-      }
     }
   }
 

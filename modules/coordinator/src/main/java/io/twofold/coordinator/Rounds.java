@@ -198,7 +198,6 @@ final class Rounds {
         stepStartTimeMs,
         stepStartTimeMs - transaction.startTimeMs,
         transaction.isGroupRunning());
-    batcher.setVoters(participants, 0, participants.count());
     return true;
   }
 
@@ -268,8 +267,10 @@ final class Rounds {
         || getWindow(index).needsWaitReport(participants.getSendSequence(index));
   }
 
+  /** Only release 0.7.0 reads them. */
   private List<ShardId> listOtherVoters(int index) {
     if (attempt.getMode(index) != Mode.PREPARE
+        || Feature.RESTART_EPOCHS.isEnabledAt(coordinator.loop.getClusterVersion())
         || !Feature.SHARD_COMPARISONS.isEnabledAt(coordinator.loop.getClusterVersion())) {
       return List.of();
     }

@@ -36,7 +36,6 @@ import io.twofold.transaction.Command;
 import io.twofold.transaction.CommitAcknowledger;
 import io.twofold.transaction.ExecuteBatch;
 import io.twofold.transaction.LockToken;
-import io.twofold.transaction.OtherVoters;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantRequest.Mode;
 import io.twofold.transaction.ParticipantResponse;
@@ -308,8 +307,7 @@ final class RowShardFixture implements ShardRouter {
           60_000,
           -id.sequence(),
           batchMembers);
-      OtherVoters.encode(List.of(), batchMembers)
-          .writeBytes(Command.encodeList(bindCommands(stepOperations)));
+      batchMembers.writeBytes(Command.encodeList(bindCommands(stepOperations)));
       lastMemberSequence = id.sequence();
       return this;
     }

@@ -47,8 +47,8 @@ public final class ExecuteBatch extends Execute {
   }
 
   /**
-   * Starts a member. The caller continues with {@link OtherVoters#encode}, and then with {@link
-   * ByteWriter#writeBytes(ByteSlice)} of its commands.
+   * Starts a member. The caller continues with {@link ByteWriter#writeBytes(ByteSlice)} of its
+   * commands.
    *
    * @param sequenceDelta its sequence number less that of the previous member, if any
    * @param ageMs the header's {@code stepStartTimeMs} less the transaction's start time
@@ -90,7 +90,7 @@ public final class ExecuteBatch extends Execute {
         timeoutMs,
         stepStartTimeMs - startTimeMs,
         writer);
-    OtherVoters.encode(otherVoters, writer)
+    writer
         .writeBytes(commands)
         .writeRaw(laterMembers.array(), laterMembers.position(), laterMembers.remaining());
   }
@@ -121,7 +121,7 @@ public final class ExecuteBatch extends Execute {
     isGroup = (flags & IS_GROUP) != 0;
     timeoutMs = laterMembers.readVarintAsInt();
     startTimeMs = stepStartTimeMs - laterMembers.readSignedVarint();
-    otherVoters = OtherVoters.decode(laterMembers);
+
     laterMembers.readBytes(commands);
   }
 }

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,6 +22,16 @@ import org.junit.jupiter.params.provider.MethodSource;
 class FormatSamplesTest {
   private static final Path DIRECTORY = Path.of("src/test/formats");
   private static final int LATEST_VERSION = VersionRange.OF_BUILD.max();
+
+  /**
+   * Released samples that no encoder reproduces any more. Each was an optional suffix, which a
+   * receiver of that release reads only if it is present: the term gaps after a Raft message, and
+   * the coordinators' logs after a survey's positions.
+   */
+  private static final Set<String> OMITTED_SUFFIXES =
+      Set.of(
+          "bytes raft.OutgoingMessage.encode(ByteWriter)",
+          "bytes topology.identity.CoordinatorLog.encode(ByteWriter)");
 
   static IntStream listReleasedVersions() {
     return IntStream.rangeClosed(VersionRange.OF_BUILD.min(), LATEST_VERSION)
@@ -77,7 +88,9 @@ class FormatSamplesTest {
 
   private static boolean isCompatible(
       String key, String expected, String actual, int clusterVersion) {
-    if (key.startsWith("calls ") || key.startsWith("type ")) {
+    if (key.startsWith("calls ")
+        || key.startsWith("type ")
+        || (clusterVersion == 7 && OMITTED_SUFFIXES.contains(key))) {
       return true;
     }
     boolean mayAppend = key.startsWith("enum ") && clusterVersion < LATEST_VERSION;

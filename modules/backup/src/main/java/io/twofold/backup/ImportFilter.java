@@ -24,14 +24,14 @@ import java.util.Set;
  * (R55). An import that release 0.4.0 began stays, with its lock, since its stores may hold other
  * data.
  */
-final class ImportFilter {
+public final class ImportFilter {
   private final Catalog catalog;
   private final ImportVisibility visibility;
   private final boolean hasImports;
   private final Set<Integer> omittedStoreIds = new HashSet<>();
   private final Set<Long> omittedTokens = new HashSet<>();
 
-  ImportFilter(Catalog cutCatalog) {
+  public ImportFilter(Catalog cutCatalog) {
     visibility = new ImportVisibility(cutCatalog);
     hasImports = !cutCatalog.imports().listRecords().isEmpty();
     List<ImportRecord> keptRecords = new ArrayList<>();
@@ -55,6 +55,10 @@ final class ImportFilter {
   /** Returns the catalog of the backup. */
   Catalog getCatalog() {
     return catalog;
+  }
+
+  public boolean isOmitted(int storeId) {
+    return omittedStoreIds.contains(storeId);
   }
 
   /** Returns a handler that passes the visible rows, documents or outcomes to {@code target}. */

@@ -63,7 +63,7 @@ class ModuleBoundariesTest {
       databases            | runtime
       configuration        | model runtime storage topology document.participant backup node server objectstore s3
       localcluster         | model runtime storage replication topology rowstore postgres mongodb databases client bench configuration
-      transfer             | model runtime storage replication transaction api.wire topology rowstore document coordinator node.imports postgres mongodb backup server client configuration
+      transfer             | model runtime storage replication transaction api.wire topology rowstore document coordinator node.imports postgres mongodb backup server client configuration snapshot archive objectstore
       simulator            | model runtime simulation raft storage replication transaction api topology rowstore document coordinator snapshot backup node checker archive objectstore
       """;
 

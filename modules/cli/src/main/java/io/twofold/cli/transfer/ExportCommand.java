@@ -1,5 +1,12 @@
 package io.twofold.cli.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import io.twofold.objectstore.StoreUrl;
+import io.twofold.transfer.export.ExportedDocument;
+import io.twofold.cli.archive.ArchiveExportOptions;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ArgGroup;
 import static io.twofold.transfer.ExportLayout.COLLECTIONS;
 import static io.twofold.transfer.ExportLayout.DATA_SUFFIX;
 import static io.twofold.transfer.ExportLayout.OUTCOMES;
@@ -45,18 +52,21 @@ import picocli.CommandLine.Spec;
 /** {@code twofold export}. */
 @Command(
     name = "export",
-    description = "Write a backup's tables, collections and outcomes as JSON Lines.")
+    description = "Write a backup as JSON Lines, or a point of an archive as Parquet or JSON Lines.")
 @SuppressWarnings("NullAway.Init")
 public final class ExportCommand implements Callable<Integer> {
-  @Option(names = "--backup", required = true, paramLabel = "B", description = "The backup.")
-  private Path backupDirectory;
+  @Option(names = "--backup", paramLabel = "B", description = "Export this backup, with its outcomes.")
+  private @Nullable Path backupDirectory;
+
+  @ArgGroup(exclusive = false, heading = "For an archive:%n")
+  private @Nullable ArchiveExportOptions archive;
 
   @Option(
       names = "--output",
       required = true,
       paramLabel = "E",
-      description = "The export's directory, which must be absent or empty.")
-  private Path directory;
+      description = "The export's directory, which must be absent or empty. For an archive it may also be an S3 URL, or an export to continue.")
+  private String outputLocation;
 
   @Spec private CommandSpec command;
   @Mixin private ExtendedJsonOption extendedJson;
@@ -64,7 +74,18 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Backup backup = extendedJson.interpretBackup(Backup.open(backupDirectory));
+    if ((archive == null) == (backupDirectory == null)) {
+      throw new ParameterException(command.commandLine(), "give one of --backup and --archive");
+    }
+    if (archive != null) {
+      output.print(archive.exportTo(outputLocation));
+      return 0;
+    }
+    if (StoreUrl.hasScheme(outputLocation)) {
+      throw new CommandException("the export of a backup needs a directory as --output");
+    }
+    Path directory = Path.of(outputLocation);
+    Backup backup = extendedJson.interpretBackup(Backup.open(requireNonNull(backupDirectory)));
     Salvage salvage = backup.getManifest().salvage();
     if (salvage != null) {
       throw new CommandException(
@@ -74,7 +95,7 @@ public final class ExportCommand implements Callable<Integer> {
     TraitOmissions.listOmissions(backup.getManifest().catalog(), Catalog.EMPTY)
         .forEach(command.commandLine().getErr()::println);
     try (var _ = OutputDirectory.claim(directory)) {
-      writeFiles(backup);
+      writeFiles(backup, directory);
     }
     ExportDirectory.reportUnfinishedImports(backup.getManifest().catalog());
     output.print(BackupCommand.describeBackup(backup.getManifest()));
@@ -82,7 +103,7 @@ public final class ExportCommand implements Callable<Integer> {
   }
 
   /** Writes into a subdirectory first, so that no reader takes a partial file for a whole one. */
-  private void writeFiles(Backup backup) throws IOException {
+  private static void writeFiles(Backup backup, Path directory) throws IOException {
     Catalog catalog = backup.getManifest().catalog();
     Path staging = directory.resolve("export-in-progress");
     Path schemas = Files.createDirectories(staging.resolve(SCHEMAS));
@@ -101,7 +122,7 @@ public final class ExportCommand implements Callable<Integer> {
       backup.readTimedDocuments(
           (collection, key, json, writeTimeMs, hasLongId) -> {
             ExpiryPolicy policy = policies.get(StoreName.ofCollection(collection));
-            files.writeLine(collection, encodeDocument(key, json, writeTimeMs, hasLongId, policy));
+            files.writeLine(collection, new ExportedDocument(key, json.getBytes(UTF_8), policy == null ? 0 : policy.resolveWriteTimeMs(writeTimeMs), hasLongId).encodeJson());
           });
     }
     new OutcomeFiles(staging.resolve(OUTCOMES)).write(backup);
@@ -113,28 +134,6 @@ public final class ExportCommand implements Callable<Integer> {
     }
     Files.delete(staging);
     Directories.sync(directory);
-  }
-
-  private static JsonOutput encodeDocument(
-      String key,
-      String value,
-      long writeTimeMs,
-      boolean hasLongId,
-      @Nullable ExpiryPolicy policy) {
-    return JsonOutput.ofObject(
-        json -> {
-          json.writeStringField("key", key);
-          json.writeFieldName("value");
-          json.writeRawValue(value);
-          if (hasLongId) {
-            json.writeStringField("id_type", "long");
-          }
-          if (policy != null) {
-            json.writeStringField(
-                "write_time",
-                Instant.ofEpochMilli(policy.resolveWriteTimeMs(writeTimeMs)).toString());
-          }
-        });
   }
 
   /** A JSON Lines file for each name. One is open at a time, since lines arrive grouped by name. */

@@ -1,5 +1,6 @@
 package io.twofold.cli.transfer;
 
+import io.twofold.cli.archive.ArchiveExportOptions;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.archive.format.Archive;
@@ -128,7 +129,7 @@ public final class RestoreCommand implements Callable<Integer> {
         && (pointNumber == null || (time == null && pointNumber > 0))) {
       withdrawBootstrapRequest();
       StoreUrl url = ArchiveStores.parseLocation(archiveLocation);
-      Instant maxTime = time == null ? null : parseTime(time);
+      Instant maxTime = time == null ? null : ArchiveExportOptions.parseTime("--time", time);
       if (node != null) {
         RestoreMarker.markDirectory(locateDataDirectory(node));
       }
@@ -156,17 +157,6 @@ public final class RestoreCommand implements Callable<Integer> {
     ClusterConfig config = options.readConfig();
     return new DataDirectory(
         options.getDataDirectory(), config, ConfigFile.getNode(config, options.getName()));
-  }
-
-  private static Instant parseTime(String text) {
-    try {
-      return Instant.ofEpochMilli(
-          OffsetDateTime.parse(text.strip().replaceFirst(" ", "T")).toInstant().toEpochMilli());
-    } catch (DateTimeParseException | ArithmeticException e) {
-      throw new CommandException(
-          "--time is '%s', expected an RFC 3339 time such as 2027-01-09T13:20:00Z".formatted(text),
-          e);
-    }
   }
 
   private void restoreArchive(StoreUrl url, @Nullable Instant maxTime) {

@@ -1,5 +1,7 @@
 package io.twofold.document.cold;
 
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import io.twofold.model.Catalog;
 import io.twofold.objectstore.ObjectStore;
 import io.twofold.objectstore.StoreUrl;
@@ -27,6 +29,18 @@ public final class ColdConnection implements AutoCloseable {
       store = factory.openStore(StoreUrl.parse(url));
     }
     return store;
+  }
+
+  /** Is {@link SegmentReader#readRecords}. The reads also fail if the store cannot be opened. */
+  public List<CompletableFuture<ColdRead>> readRecords(List<ColdPointer> pointers) {
+    try {
+      return new SegmentReader(getStore()).readRecords(pointers);
+    } catch (IOException e) {
+      return pointers.stream()
+          .map(pointer -> ColdRead.Failed.create(pointer, ObjectStore.describeException(e)))
+          .map(CompletableFuture::<ColdRead>completedFuture)
+          .toList();
+    }
   }
 
   @Override

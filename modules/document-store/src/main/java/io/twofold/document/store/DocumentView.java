@@ -38,13 +38,24 @@ public final class DocumentView implements ShardView {
 
   private final ShardView stored;
   private final ColdViewReader coldReader;
+  private final Selection selection;
   private @Nullable NavigableMap<ByteKey, byte[]> attachments;
+
+  /** Decides from a head alone. A document that it rejects has an empty body record. */
+  public interface Selection {
+    boolean includes(ByteKey key, long writeTimeMs);
+  }
 
   public DocumentView(ShardView stored) {
     this(stored, ColdViewReader.NONE);
   }
 
   public DocumentView(ShardView stored, ColdViewReader coldReader) {
+    this(stored, coldReader, (_, _) -> true);
+  }
+
+  public DocumentView(ShardView stored, ColdViewReader coldReader, Selection selection) {
+    this.selection = selection;
     this.stored = stored;
     this.coldReader = coldReader;
   }
@@ -146,7 +157,7 @@ public final class DocumentView implements ShardView {
   }
 
   /** If some heads are cold, omits those after the one whose body exceeds {@code maxBytes}. */
-  private static SequencedMap<ByteKey, Head> decodeHeads(ShardView.Page page, int maxBytes) {
+  private SequencedMap<ByteKey, Head> decodeHeads(ShardView.Page page, int maxBytes) {
     SequencedMap<ByteKey, Head> heads = new LinkedHashMap<>();
     PathCache paths = new PathCache();
     long byteCount = 0;
@@ -154,11 +165,15 @@ public final class DocumentView implements ShardView {
     for (Entry entry : page.entries()) {
       Head head = new Head();
       head.decode(new ByteReader(entry.value()), paths);
+      ByteKey key = toDocumentKey(entry.key());
+      if (!selection.includes(key, head.writeTimeMs)) {
+        head.clear();
+      }
       hasColdHead |= head.cold != null;
       if (hasColdHead && byteCount > maxBytes) {
         break;
       }
-      heads.put(toDocumentKey(entry.key()), head);
+      heads.put(key, head);
       byteCount += head.size;
     }
     return heads;
@@ -169,14 +184,15 @@ public final class DocumentView implements ShardView {
     Iterator<byte[]> nextCold = coldRecords.iterator();
     List<Entry> entries = new ArrayList<>();
     heads.forEach(
-        (key, head) ->
-            entries.add(
-                new Entry(
-                    toRecordKey(BODY_KEYSPACE, key),
-                    head.cold != null
-                        ? nextCold.next()
-                        : DocumentFormat.encodeViewRecord(
-                            records.getOrDefault(key, NO_RECORD), head))));
+        (key, head) -> {
+          byte[] record = NO_RECORD;
+          if (head.cold != null) {
+            record = nextCold.next();
+          } else if (head.exists()) {
+            record = DocumentFormat.encodeViewRecord(records.getOrDefault(key, NO_RECORD), head);
+          }
+          entries.add(new Entry(toRecordKey(BODY_KEYSPACE, key), record));
+        });
     return entries;
   }
 

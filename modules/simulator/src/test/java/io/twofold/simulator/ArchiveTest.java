@@ -740,6 +740,9 @@ class ArchiveTest {
     RestorePoint later = trial.awaitNextPoint();
     finishWorkload();
     trial.checkRestore(later);
+    if (!changesLeader) {
+      assertThat(verifyArchive(false)).as("the incomplete point is deleted").isEmpty();
+    }
   }
 
   /** B4. The store loses a part between the uploader's listing and the base's write. */
@@ -1198,6 +1201,20 @@ class ArchiveTest {
     store.getObjects().putAll(objects);
     trial.callArchive(archive -> archive.startArchive(ArchiveTrial.URL, null, null));
     trial.checkArchive();
+  }
+
+  @Test
+  void locationThatIsUnmountedBeforeTheFirstPointIsBehind() {
+    startArchive("14d");
+    store.failWrites(name -> name.contains("/points/"));
+    world.runFor(2_000);
+    assertThat(getStatus().latestTime()).isNull();
+
+    store.getObjects().clear();
+    world.runFor(2_000);
+
+    assertThat(getStatus().state()).isEqualTo(State.BEHIND);
+    assertThat(getStatus().problem()).contains("holds no archive");
   }
 
   @Test

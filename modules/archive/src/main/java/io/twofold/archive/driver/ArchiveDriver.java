@@ -91,6 +91,9 @@ public final class ArchiveDriver {
   private long prunedAtMs;
   private long roundStartedAtMs;
   private long nextWarningMs;
+  /** Whether the latest round has failed before its cut. */
+  private boolean isStoreUnusable;
+
   private boolean isPruning;
   private boolean isClosed;
   private boolean hasCheckedForLoss;
@@ -178,7 +181,7 @@ public final class ArchiveDriver {
     if (latestTime == null) {
       boolean isRoundOverdue = loop.nowMs() - roundStartedAtMs > MAX_LAG_MS;
       state =
-          isRoundOverdue || (writer == null && pointProblem != null)
+          isRoundOverdue || isStoreUnusable
               ? ArchiveStatus.State.BEHIND
               : ArchiveStatus.State.STARTING;
     } else if (baselessCount > 0) {
@@ -229,6 +232,7 @@ public final class ArchiveDriver {
     long nextRoundMs = loop.nowMs() + loop.getLimit(POINT_INTERVAL_MS);
     var _ =
         prepareWriter()
+            .whenComplete((_, failure) -> isStoreUnusable = failure != null)
             .thenCompose(PointWriter::writePoint)
             .whenComplete(
                 (point, failure) -> {

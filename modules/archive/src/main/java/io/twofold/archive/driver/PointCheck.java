@@ -44,6 +44,14 @@ record PointCheck(Archive archive, @Nullable RestorePoint previous) {
         });
   }
 
+  /** Leaves a point that another leader has written under the same number, or has continued. */
+  void deleteIfLast(RestorePoint point) throws IOException {
+    if (archive.findLastPointNumber().orElse(0) == point.number()
+        && test(() -> archive.readPoint(point.number()).equals(point))) {
+      archive.deletePoint(point.number());
+    }
+  }
+
   private static boolean test(Condition condition) throws IOException {
     try {
       return condition.isMet();

@@ -333,9 +333,7 @@ final class PointWriter {
                   cut.foundingCounts(),
                   states,
                   runStartNumber);
-          return archive.putPoint(point) && new PointCheck(archive, previous).hasCatalog(point)
-              ? Optional.of(point)
-              : Optional.empty();
+          return archive.putPoint(point) ? Optional.of(point) : Optional.empty();
         };
     CompletableFuture<Optional<RestorePoint>> noPoint =
         CompletableFuture.completedFuture(Optional.empty());
@@ -343,12 +341,7 @@ final class PointWriter {
         .thenCompose(_ -> checkObjects(latest, states))
         .thenCompose(isComplete -> isComplete ? submitTask(publication) : noPoint)
         // A later loss of these objects takes the point too, which the next round reads back.
-        .thenCompose(
-            point ->
-                point.isEmpty()
-                    ? noPoint
-                    : checkObjects(latest, states)
-                        .thenApply(isComplete -> point.filter(_ -> isComplete)))
+        .thenCompose(point -> point.isEmpty() ? noPoint : confirmPoint(point.get(), latest, previous))
         .thenApply(
             point -> {
               lastNumber = number;
@@ -356,6 +349,26 @@ final class PointWriter {
               isActive &= point.isPresent();
               return point;
             });
+  }
+
+  /**
+   * Deletes a point whose objects the store has lost since the first check, as if that loss had
+   * taken it too. Otherwise a point that cannot be restored would stay for the retention (B4).
+   */
+  private CompletableFuture<Optional<RestorePoint>> confirmPoint(
+      RestorePoint point, @Nullable RestorePoint latest, @Nullable RestorePoint previous) {
+    return checkObjects(latest, point.shards())
+        .thenCompose(
+            hasObjects ->
+                submitTask(
+                    archive -> {
+                      PointCheck check = new PointCheck(archive, previous);
+                      if (hasObjects && check.hasCatalog(point)) {
+                        return Optional.of(point);
+                      }
+                      check.deleteIfLast(point);
+                      return Optional.empty();
+                    }));
   }
 
   /** Completes with whether the store has what {@code states} add to {@code previous} (B4). */

@@ -1,5 +1,6 @@
 package io.twofold.archive.format;
 
+import java.util.List;
 import io.twofold.model.Catalog;
 import io.twofold.model.ShardId;
 import io.twofold.objectstore.ObjectStore;
@@ -82,6 +83,10 @@ public final class Archive {
   public boolean putPoint(RestorePoint point) throws IOException {
     String name = points.getName(point.number());
     return store.putObjectIfAbsent(name, ObjectCodec.encodeObject(name, point).toByteArray());
+  }
+
+  public void deletePoint(long number) throws IOException {
+    store.deleteObjects(List.of(points.getName(number)));
   }
 
   /**

@@ -6,8 +6,10 @@ readonly REQUIRED_JAVA_VERSION=25
 # All checkouts share one installation of each database server.
 readonly DATABASE_PACKAGES=${XDG_CACHE_HOME:-${HOME:-$TWOFOLD_ROOT/.build}/.cache}/twofold
 readonly POSTGRESQL_PACKAGE=postgresql-18.6 MONGODB_PACKAGE=mongodb-8.3.7 SEAWEEDFS_PACKAGE=seaweedfs-4.18
+readonly DUCKDB_PACKAGE=duckdb-cli-1.5.1
 PATH=$PATH:$DATABASE_PACKAGES/$POSTGRESQL_PACKAGE/bin:$DATABASE_PACKAGES/$MONGODB_PACKAGE/bin
 PATH=$PATH:$DATABASE_PACKAGES/$SEAWEEDFS_PACKAGE/bin:$DATABASE_PACKAGES/prometheus/usr/bin
+PATH=$PATH:$DATABASE_PACKAGES/$DUCKDB_PACKAGE/bin
 
 # Precedes the choice of a collector: the JVM refuses a second one beside that of JAVA_TOOL_OPTIONS.
 readonly DISABLE_COLLECTORS=(-XX:-Use{Serial,Parallel,G1,Z,Shenandoah}GC)
@@ -104,11 +106,12 @@ install_databases() {
   ) 9>"$DATABASE_PACKAGES/lock"
 }
 
-# Installs the S3 server of the archive's tests, after install_databases.
+# Installs the S3 server of the archive's tests and the reader of its exports, after install_databases.
 install_object_store() {
   (
     flock 9
     command -v weed >/dev/null || install_package "$SEAWEEDFS_PACKAGE"
+    command -v duckdb >/dev/null || install_package "$DUCKDB_PACKAGE"
   ) 9>"$DATABASE_PACKAGES/lock"
 }
 
@@ -127,7 +130,7 @@ install_promtool() {
 
 install_package() {
   echo "twofold: installing $1 from conda-forge in $DATABASE_PACKAGES" >&2
-  micromamba create -qy -p "$DATABASE_PACKAGES/$1" --override-channels -c conda-forge "${1/-/=}" >&2
+  micromamba create -qy -p "$DATABASE_PACKAGES/$1" --override-channels -c conda-forge "${1%-*}=${1##*-}" >&2
 }
 
 list_missing_databases() {

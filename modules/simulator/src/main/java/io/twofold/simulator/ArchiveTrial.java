@@ -1,5 +1,8 @@
 package io.twofold.simulator;
 
+import io.twofold.simulation.engine.MemoryStorageEngine;
+import io.twofold.document.cold.SegmentReader;
+import io.twofold.archive.restore.PointReader;
 import io.twofold.archive.BlockingTask;
 import io.twofold.archive.ClusterArchive;
 import io.twofold.archive.PolledJob;
@@ -122,6 +125,7 @@ final class ArchiveTrial {
     timeline.count("archive.restores");
     SimulatedCluster restored = startRestoredCluster(point, drawConfig(point));
     SimulatedClient client = new SimulatedClient(restored, new Timeline(restored.world(), null));
+    readArchive(archive -> checkExport(archive, point, restored, client));
     CompletableFuture<Redelivery.Report> report = Redelivery.checkCluster(workload, client, client);
     restored.world().runUntil("the redelivery has ended", 10L * POINT_TIMEOUT_MS, report::isDone);
     requireNoViolations(report.join().violations());
@@ -130,6 +134,23 @@ final class ArchiveTrial {
         POINT_TIMEOUT_MS,
         () -> restored.sumGauge("twofold.prepared.attempts") == 0);
     return report.join().restored();
+  }
+
+  private RestorePoint checkExport(
+      Archive archive, RestorePoint point, SimulatedCluster restored, SimulatedClient client)
+      throws IOException {
+    ShardRestorer restorer =
+        new ShardRestorer(
+            archive,
+            new SlabPool(Runnable::run),
+            MemoryPlan.createSimulated(Settings.DEFAULTS),
+            MEMTABLE_BYTES,
+            _ -> {});
+    new ExportCheck(
+            new PointReader(restorer, point, new MemoryStorageEngine()), new SegmentReader(store), restored, client)
+        .checkStores(
+            TransferWorkload.SCHEMA.stream().map(change -> change.findStore().orElseThrow()).toList());
+    return point;
   }
 
   /** Repeats a call through random gateways until it succeeds. */

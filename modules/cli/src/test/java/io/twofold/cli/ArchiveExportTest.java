@@ -1,39 +1,39 @@
 package io.twofold.cli;
 
+import static io.twofold.cli.CommandRun.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNullElse;
-import io.twofold.model.Value;
-import java.util.UUID;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import io.twofold.client.TwofoldClient;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.SqlTraits;
+import io.twofold.model.TableSchema;
+import io.twofold.model.Value;
+import io.twofold.runtime.process.Waiting;
+import io.twofold.storage.Directories;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import io.twofold.model.TableSchema;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import io.twofold.model.SqlTraits;
-import io.twofold.model.Reply;
-import java.nio.file.Path;
-import io.twofold.model.Operation;
-import java.util.Map;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.time.Instant;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.time.Duration;
-import io.twofold.storage.Directories;
-import io.twofold.model.ColumnType;
-import io.twofold.model.Column;
-import java.util.function.BooleanSupplier;
-import java.util.ArrayList;
-import static io.twofold.cli.CommandRun.run;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.math.BigDecimal;
-import java.time.LocalDate;
-import org.junit.jupiter.api.BeforeAll;
-import io.twofold.runtime.process.Waiting;
 
 /** Exports of one archive, whose cluster has ended. Its first trips are in the cold tier. */
 class ArchiveExportTest {
@@ -60,7 +60,8 @@ class ArchiveExportTest {
       client.getColdTier().startColdTier(source.resolve("cold").toString()).join();
       IntStream.range(0, OLD_TRIP_COUNT).forEach(trip -> commitTrip(client, trip));
       client.getColdTier().setTiering("trips", "1s", null).join();
-      waitUntil(() -> client.getColdTier().getColdStatus().join().countColdDocuments() == OLD_TRIP_COUNT);
+      waitUntil(
+          () -> client.getColdTier().getColdStatus().join().countColdDocuments() == OLD_TRIP_COUNT);
       client.getColdTier().setTiering("trips", "1d", null).join();
       earlierTime = awaitPoint(client);
       IntStream.range(OLD_TRIP_COUNT, TRIP_COUNT).forEach(trip -> commitTrip(client, trip));
@@ -79,7 +80,17 @@ class ArchiveExportTest {
     for (ColumnType type : ColumnType.values()) {
       int precision = type == ColumnType.DECIMAL ? 18 : 0;
       columns.add(
-          new Column("a_" + type.getLabel(), type, true, null, null, null, precision, precision / 9, 0, SqlTraits.NONE));
+          new Column(
+              "a_" + type.getLabel(),
+              type,
+              true,
+              null,
+              null,
+              null,
+              precision,
+              precision / 9,
+              0,
+              SqlTraits.NONE));
     }
     client.createTable(new TableSchema("types", List.of("id"), List.of(), columns));
     client.createTable(new TableSchema("fine", List.of("id"), List.of(), columns));
@@ -100,7 +111,9 @@ class ArchiveExportTest {
             new Operation.RowPut("types", Map.of("id", Value.of(1)), values),
             new Operation.RowPut("types", Map.of("id", Value.of(2)), Map.of()),
             new Operation.RowPut(
-                "fine", Map.of("id", Value.of(1)), Map.of("a_timestamp", Value.of(Instant.ofEpochSecond(0, 1)))));
+                "fine",
+                Map.of("id", Value.of(1)),
+                Map.of("a_timestamp", Value.of(Instant.ofEpochSecond(0, 1)))));
     assertThat(reply.error()).isNull();
   }
 
@@ -108,7 +121,8 @@ class ArchiveExportTest {
     Reply reply =
         client.transact(
             "trip-" + trip,
-            new Operation.RowPut("billing", Map.of("trip", Value.of(trip)), Map.of("cents", Value.of(trip))),
+            new Operation.RowPut(
+                "billing", Map.of("trip", Value.of(trip)), Map.of("cents", Value.of(trip))),
             new Operation.DocumentPut("trips", "t" + trip, "{\"cents\":" + trip + "}"));
     assertThat(reply.error()).isNull();
   }
@@ -129,14 +143,25 @@ class ArchiveExportTest {
   void partitionsOfAPastInstantGiveEqualTotalsInDuckDb() throws Exception {
     for (int index : List.of(2, 0, 1)) {
       assertThat(directory.resolve("_SUCCESS")).doesNotExist();
-      export("parquet", "--time", earlierTime, "--tables", "billing", "--collections", "trips", "--partition", index + "/3")
+      export(
+              "parquet",
+              "--time",
+              earlierTime,
+              "--tables",
+              "billing",
+              "--collections",
+              "trips",
+              "--partition",
+              index + "/3")
           .assertSuccess();
     }
 
     assertThat(directory.resolve("_SUCCESS")).content().contains(earlierTime.toString(), "sha256");
-    assertThat(queryDuckDb("select count(*), sum(cents) from 'billing/*.parquet'")).isEqualTo("30,435");
+    assertThat(queryDuckDb("select count(*), sum(cents) from 'billing/*.parquet'"))
+        .isEqualTo("30,435");
     assertThat(
-            queryDuckDb("select count(write_time), sum((value->>'cents')::bigint) from 'trips/*.parquet'"))
+            queryDuckDb(
+                "select count(write_time), sum((value->>'cents')::bigint) from 'trips/*.parquet'"))
         .isEqualTo("30,435");
   }
 
@@ -144,21 +169,33 @@ class ArchiveExportTest {
   void everyColumnTypeIsExactInDuckDb() throws Exception {
     export("parquet", "--tables", "types,depots").assertSuccess();
 
-    assertThat(queryDuckDb("select * replace (epoch_us(a_timestamp) as a_timestamp) from 'types/*.parquet' order by id").lines())
+    assertThat(
+            queryDuckDb(
+                    "select * replace (epoch_us(a_timestamp) as a_timestamp) from 'types/*.parquet' order by id")
+                .lines())
         .containsExactly(
-            "1,-9223372036854775808,0.5,\"ü\",true,a,-999999,-9999999999999999.90,9999-12-31," + TOKEN,
+            "1,-9223372036854775808,0.5,\"ü\",true,a,-999999,-9999999999999999.90,9999-12-31,"
+                + TOKEN,
             "2" + ",NULL".repeat(ColumnType.values().length));
     assertThat(queryDuckDb("select count(stock) from 'depots/*.parquet'")).isEqualTo("0");
   }
 
   @Test
   void timeBelowAMicrosecondFailsUnlessItIsText() throws Exception {
-    run("export", "--archive", archive, "--format", "parquet", "--output", directory.resolve("failed"))
+    run(
+            "export",
+            "--archive",
+            archive,
+            "--format",
+            "parquet",
+            "--output",
+            directory.resolve("failed"))
         .assertFailure("--timestamps string");
     export("parquet", "--tables", "fine", "--timestamps", "string").assertSuccess();
 
     assertThat(directory.resolve("failed/_SUCCESS")).doesNotExist();
-    assertThat(queryDuckDb("select a_timestamp from 'fine/*.parquet'")).isEqualTo("1970-01-01T00:00:00.000000001Z");
+    assertThat(queryDuckDb("select a_timestamp from 'fine/*.parquet'"))
+        .isEqualTo("1970-01-01T00:00:00.000000001Z");
   }
 
   @Test
@@ -167,7 +204,16 @@ class ArchiveExportTest {
     Files.move(source.resolve("cold"), source.resolve("hidden"));
     try {
       export("jsonl").assertFailure("cannot read segments/");
-      run("export", "--archive", archive, "--format", "jsonl", "--output", recent, "--since", earlierTime)
+      run(
+              "export",
+              "--archive",
+              archive,
+              "--format",
+              "jsonl",
+              "--output",
+              recent,
+              "--since",
+              earlierTime)
           .assertSuccess();
     } finally {
       Files.move(source.resolve("hidden"), source.resolve("cold"));
@@ -177,11 +223,15 @@ class ArchiveExportTest {
     export("jsonl").assertSuccess();
 
     assertThat(readLines(recent.resolve("trips"))).hasSize(TRIP_COUNT - OLD_TRIP_COUNT);
-    assertThat(readLines(recent.resolve("billing"))).hasSize(TRIP_COUNT).contains("{\"trip\":7,\"cents\":7}");
+    assertThat(readLines(recent.resolve("billing")))
+        .hasSize(TRIP_COUNT)
+        .contains("{\"trip\":7,\"cents\":7}");
     assertThat(readLines(directory.resolve("trips")))
         .hasSize(TRIP_COUNT)
-        .anyMatch(line -> line.startsWith("{\"key\":\"t7\",\"value\":{\"cents\":7},\"write_time\":"));
-    assertThat(export("jsonl", "--json").assertSuccess()).contains("\"records\":0", "\"complete\":true");
+        .anyMatch(
+            line -> line.startsWith("{\"key\":\"t7\",\"value\":{\"cents\":7},\"write_time\":"));
+    assertThat(export("jsonl", "--json").assertSuccess())
+        .contains("\"records\":0", "\"complete\":true");
   }
 
   @Test
@@ -203,7 +253,8 @@ class ArchiveExportTest {
   private CommandRun export(String format, Object... options) {
     return run(
         Stream.concat(
-                Stream.of("export", "--archive", archive, "--format", format, "--output", directory),
+                Stream.of(
+                    "export", "--archive", archive, "--format", format, "--output", directory),
                 Stream.of(options))
             .toArray());
   }
@@ -225,7 +276,12 @@ class ArchiveExportTest {
             .anyMatch(entry -> Files.isExecutable(Path.of(entry, "duckdb"))),
         "DuckDB is not installed");
     Process process =
-        new ProcessBuilder("duckdb", "-csv", "-noheader", "-c", "set autoinstall_known_extensions=false; " + query)
+        new ProcessBuilder(
+                "duckdb",
+                "-csv",
+                "-noheader",
+                "-c",
+                "set autoinstall_known_extensions=false; " + query)
             .directory(directory.toFile())
             .redirectErrorStream(true)
             .start();

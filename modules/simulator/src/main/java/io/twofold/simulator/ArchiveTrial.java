@@ -1,18 +1,17 @@
 package io.twofold.simulator;
 
-import io.twofold.simulation.engine.MemoryStorageEngine;
-import io.twofold.document.cold.SegmentReader;
-import io.twofold.archive.restore.PointReader;
 import io.twofold.archive.BlockingTask;
 import io.twofold.archive.ClusterArchive;
 import io.twofold.archive.PolledJob;
 import io.twofold.archive.format.Archive;
 import io.twofold.archive.format.RestorePoint;
+import io.twofold.archive.restore.PointReader;
 import io.twofold.archive.restore.PointRestorer;
 import io.twofold.archive.restore.ShardRestorer;
 import io.twofold.checker.restore.Redelivery;
 import io.twofold.checker.restore.TransferData;
 import io.twofold.checker.restore.TransferWorkload;
+import io.twofold.document.cold.SegmentReader;
 import io.twofold.document.participant.DocumentSettings;
 import io.twofold.model.ArchiveService;
 import io.twofold.model.ArchiveVerification;
@@ -25,6 +24,7 @@ import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.SimulatedWorld;
+import io.twofold.simulation.engine.MemoryStorageEngine;
 import io.twofold.storage.memory.SlabPool;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.identity.ClusterIdentityFile;
@@ -147,9 +147,14 @@ final class ArchiveTrial {
             MEMTABLE_BYTES,
             _ -> {});
     new ExportCheck(
-            new PointReader(restorer, point, new MemoryStorageEngine()), new SegmentReader(store), restored, client)
+            new PointReader(restorer, point, new MemoryStorageEngine()),
+            new SegmentReader(store),
+            restored,
+            client)
         .checkStores(
-            TransferWorkload.SCHEMA.stream().map(change -> change.findStore().orElseThrow()).toList());
+            TransferWorkload.SCHEMA.stream()
+                .map(change -> change.findStore().orElseThrow())
+                .toList());
     return point;
   }
 

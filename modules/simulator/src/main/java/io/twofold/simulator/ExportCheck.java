@@ -1,24 +1,27 @@
 package io.twofold.simulator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.TreeMap;
-import io.twofold.model.StoreName;
-import io.twofold.model.ShardId;
-import io.twofold.model.Role;
-import io.twofold.model.Result;
-import io.twofold.model.Request;
-import io.twofold.replication.ReplicatedStore;
+
 import io.twofold.archive.restore.PointReader;
-import io.twofold.model.Operation;
-import java.util.Map;
-import java.util.List;
-import java.io.IOException;
-import java.util.Collections;
 import io.twofold.document.cold.ColdSource;
+import io.twofold.model.Operation;
+import io.twofold.model.Request;
+import io.twofold.model.Result;
+import io.twofold.model.Role;
+import io.twofold.model.ShardId;
+import io.twofold.model.StoreName;
+import io.twofold.replication.ReplicatedStore;
 import io.twofold.snapshot.view.CheckpointReader;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
 /** Compares what an export reads of a restore point with the cluster that was restored from it. */
-record ExportCheck(PointReader reader, ColdSource coldSource, SimulatedCluster restored, SimulatedClient client) {
+record ExportCheck(
+    PointReader reader, ColdSource coldSource, SimulatedCluster restored, SimulatedClient client) {
   void checkStores(List<StoreName> stores) throws IOException {
     List<ReplicatedStore.Entry> commitRecords = new ArrayList<>();
     for (ShardId coordinator : reader.listShards(Role.COORDINATOR)) {
@@ -42,7 +45,9 @@ record ExportCheck(PointReader reader, ColdSource coldSource, SimulatedCluster r
   private List<String> readRecords(CheckpointReader data, StoreName store) throws IOException {
     List<String> records = new ArrayList<>();
     if (store.isTable()) {
-      data.readRows(reader.getCatalog().getTable(store.name()), row -> records.add(new TreeMap<>(row).toString()));
+      data.readRows(
+          reader.getCatalog().getTable(store.name()),
+          row -> records.add(new TreeMap<>(row).toString()));
     } else {
       data.readDocuments(
           reader.getCatalog().getCollection(store.name()),
@@ -67,7 +72,9 @@ record ExportCheck(PointReader reader, ColdSource coldSource, SimulatedCluster r
         cursor = rows.cursor();
       } else {
         Result.Documents documents = (Result.Documents) page;
-        documents.documents().forEach(document -> records.add(document.key() + "=" + document.json()));
+        documents
+            .documents()
+            .forEach(document -> records.add(document.key() + "=" + document.json()));
         cursor = documents.cursor();
       }
     } while (cursor != null);

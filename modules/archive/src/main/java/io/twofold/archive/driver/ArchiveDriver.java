@@ -91,6 +91,7 @@ public final class ArchiveDriver {
   private long prunedAtMs;
   private long roundStartedAtMs;
   private long nextWarningMs;
+
   /** Whether the latest round has failed before its cut. */
   private boolean isStoreUnusable;
 

@@ -341,7 +341,8 @@ final class PointWriter {
         .thenCompose(_ -> checkObjects(latest, states))
         .thenCompose(isComplete -> isComplete ? submitTask(publication) : noPoint)
         // A later loss of these objects takes the point too, which the next round reads back.
-        .thenCompose(point -> point.isEmpty() ? noPoint : confirmPoint(point.get(), latest, previous))
+        .thenCompose(
+            point -> point.isEmpty() ? noPoint : confirmPoint(point.get(), latest, previous))
         .thenApply(
             point -> {
               lastNumber = number;

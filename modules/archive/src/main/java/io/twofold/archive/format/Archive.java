@@ -1,6 +1,5 @@
 package io.twofold.archive.format;
 
-import java.util.List;
 import io.twofold.model.Catalog;
 import io.twofold.model.ShardId;
 import io.twofold.objectstore.ObjectStore;
@@ -13,6 +12,7 @@ import io.twofold.runtime.Feature;
 import io.twofold.runtime.Message;
 import io.twofold.topology.metadata.CatalogCodec;
 import java.io.IOException;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;

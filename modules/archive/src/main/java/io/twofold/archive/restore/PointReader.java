@@ -1,18 +1,19 @@
 package io.twofold.archive.restore;
 
-import io.twofold.storage.StorageEngine;
-import io.twofold.model.ShardMap;
-import io.twofold.model.ShardId;
-import io.twofold.model.Role;
 import io.twofold.archive.format.RestorePoint;
-import io.twofold.replication.ReplicatedStore;
-import java.util.List;
 import io.twofold.backup.ImportFilter;
-import java.io.IOException;
-import io.twofold.storage.Database;
+import io.twofold.model.Catalog;
+import io.twofold.model.Role;
+import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
+import io.twofold.replication.ReplicatedStore;
 import io.twofold.snapshot.view.CheckpointReader;
 import io.twofold.storage.Checkpoint;
-import io.twofold.model.Catalog;
+import io.twofold.storage.Database;
+import io.twofold.storage.StorageEngine;
+import java.io.IOException;
+import java.util.List;
+
 /**
  * Reads the data of one restore point without a cluster, by restoring one shard at a time to a
  * temporary database of {@code engine}. Blocks. Different shards can be read at the same time.
@@ -67,7 +68,8 @@ public final class PointReader {
     return runOnCheckpoint(
         shard,
         checkpoint ->
-            task.run(new CheckpointReader(checkpoint, shard, pointCatalog, shardMap, commitRecords)));
+            task.run(
+                new CheckpointReader(checkpoint, shard, pointCatalog, shardMap, commitRecords)));
   }
 
   private <T> T runOnCheckpoint(ShardId shard, ShardTask<Checkpoint, T> task) throws IOException {

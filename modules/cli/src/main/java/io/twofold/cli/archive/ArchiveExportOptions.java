@@ -1,31 +1,31 @@
 package io.twofold.cli.archive;
 
-import java.util.stream.Stream;
-import io.twofold.objectstore.StoreUrl;
+import io.twofold.archive.format.Archive;
+import io.twofold.configuration.CommandException;
+import io.twofold.configuration.credentials.ArchiveStores;
 import io.twofold.model.StoreName;
-import io.twofold.storage.StorageEngine;
-import io.twofold.runtime.Settings;
-import java.util.regex.Pattern;
-import java.nio.file.Path;
-import picocli.CommandLine.Option;
 import io.twofold.objectstore.ObjectStore;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Matcher;
-import java.util.Map;
-import java.util.List;
-import java.util.LinkedHashMap;
-import java.time.Instant;
+import io.twofold.objectstore.StoreUrl;
+import io.twofold.runtime.Settings;
+import io.twofold.storage.Directories;
+import io.twofold.storage.StorageEngine;
+import io.twofold.transfer.export.ArchiveExport;
+import io.twofold.transfer.export.ExportOptions;
 import java.io.IOException;
 import java.nio.file.Files;
-import io.twofold.transfer.export.ExportOptions;
-import io.twofold.storage.Directories;
-import io.twofold.configuration.CommandException;
-import java.util.ArrayList;
-import io.twofold.configuration.credentials.ArchiveStores;
-import io.twofold.transfer.export.ArchiveExport;
-import io.twofold.archive.format.Archive;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 
 /** The options of {@code twofold export --archive}, and its run. */
 @SuppressWarnings("NullAway.Init")
@@ -71,7 +71,11 @@ public final class ArchiveExportOptions {
       description = "Omit the documents that were last written earlier.")
   private @Nullable String since;
 
-  @Option(names = "--format", required = true, paramLabel = "FORMAT", description = "parquet or jsonl.")
+  @Option(
+      names = "--format",
+      required = true,
+      paramLabel = "FORMAT",
+      description = "parquet or jsonl.")
   private ExportOptions.Format format;
 
   @Option(
@@ -102,7 +106,8 @@ public final class ArchiveExportOptions {
     Path workDirectory = Files.createTempDirectory(workParent, "twofold-export-");
     try (ObjectStore archiveStore = stores.openStore(archiveUrl);
         ObjectStore outputStore = stores.openStore(outputUrl);
-        StorageEngine engine = ArchiveRestore.openEngine(workDirectory.resolve("shards"), Settings.DEFAULTS)) {
+        StorageEngine engine =
+            ArchiveRestore.openEngine(workDirectory.resolve("shards"), Settings.DEFAULTS)) {
       ArchiveExport.Report report =
           new ArchiveExport(
                   Archive.open(archiveStore, archiveUrl),
@@ -131,7 +136,9 @@ public final class ArchiveExportOptions {
     return new ExportOptions(
         time == null ? null : parseTime("--time", time),
         pointNumber,
-        Stream.concat(tables.stream().map(StoreName::ofTable), collections.stream().map(StoreName::ofCollection))
+        Stream.concat(
+                tables.stream().map(StoreName::ofTable),
+                collections.stream().map(StoreName::ofCollection))
             .toList(),
         since == null ? null : parseTime("--since", since),
         format,
@@ -140,11 +147,13 @@ public final class ArchiveExportOptions {
 
   private ArchiveExport.Partition parsePartition() {
     Matcher matcher = PARTITION.matcher(partition);
-    if (!matcher.matches() || Integer.parseInt(matcher.group(1)) >= Integer.parseInt(matcher.group(2))) {
+    if (!matcher.matches()
+        || Integer.parseInt(matcher.group(1)) >= Integer.parseInt(matcher.group(2))) {
       throw new CommandException(
           "--partition is '%s', expected I/N with I from 0 to N-1".formatted(partition));
     }
-    return new ArchiveExport.Partition(Integer.parseInt(matcher.group(1)), Integer.parseInt(matcher.group(2)));
+    return new ArchiveExport.Partition(
+        Integer.parseInt(matcher.group(1)), Integer.parseInt(matcher.group(2)));
   }
 
   /** Parses the value of {@code option} to whole milliseconds. */
@@ -154,7 +163,9 @@ public final class ArchiveExportOptions {
           OffsetDateTime.parse(text.strip().replaceFirst(" ", "T")).toInstant().toEpochMilli());
     } catch (DateTimeParseException | ArithmeticException e) {
       throw new CommandException(
-          "%s is '%s', expected an RFC 3339 time such as 2027-01-09T13:20:00Z".formatted(option, text), e);
+          "%s is '%s', expected an RFC 3339 time such as 2027-01-09T13:20:00Z"
+              .formatted(option, text),
+          e);
     }
   }
 }

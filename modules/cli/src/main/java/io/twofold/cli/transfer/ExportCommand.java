@@ -1,28 +1,25 @@
 package io.twofold.cli.transfer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-import io.twofold.objectstore.StoreUrl;
-import io.twofold.transfer.export.ExportedDocument;
-import io.twofold.cli.archive.ArchiveExportOptions;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.ArgGroup;
 import static io.twofold.transfer.ExportLayout.COLLECTIONS;
 import static io.twofold.transfer.ExportLayout.DATA_SUFFIX;
 import static io.twofold.transfer.ExportLayout.OUTCOMES;
 import static io.twofold.transfer.ExportLayout.SCHEMAS;
 import static io.twofold.transfer.ExportLayout.SCHEMA_SUFFIX;
 import static io.twofold.transfer.ExportLayout.TABLES;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.twofold.backup.Backup;
 import io.twofold.backup.OutputDirectory;
 import io.twofold.cli.OutputOption;
+import io.twofold.cli.archive.ArchiveExportOptions;
 import io.twofold.configuration.CommandException;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ExpiryPolicy;
 import io.twofold.model.StoreName;
+import io.twofold.objectstore.StoreUrl;
 import io.twofold.server.json.JsonOutput;
 import io.twofold.server.json.ReplyJson;
 import io.twofold.server.json.SchemaJson;
@@ -33,29 +30,35 @@ import io.twofold.transfer.LineCounts;
 import io.twofold.transfer.OutcomeFiles;
 import io.twofold.transfer.ProgressLog;
 import io.twofold.transfer.TraitOmissions;
+import io.twofold.transfer.export.ExportedDocument;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** {@code twofold export}. */
 @Command(
     name = "export",
-    description = "Write a backup as JSON Lines, or a point of an archive as Parquet or JSON Lines.")
+    description =
+        "Write a backup as JSON Lines, or a point of an archive as Parquet or JSON Lines.")
 @SuppressWarnings("NullAway.Init")
 public final class ExportCommand implements Callable<Integer> {
-  @Option(names = "--backup", paramLabel = "B", description = "Export this backup, with its outcomes.")
+  @Option(
+      names = "--backup",
+      paramLabel = "B",
+      description = "Export this backup, with its outcomes.")
   private @Nullable Path backupDirectory;
 
   @ArgGroup(exclusive = false, heading = "For an archive:%n")
@@ -65,7 +68,8 @@ public final class ExportCommand implements Callable<Integer> {
       names = "--output",
       required = true,
       paramLabel = "E",
-      description = "The export's directory, which must be absent or empty. For an archive it may also be an S3 URL, or an export to continue.")
+      description =
+          "The export's directory, which must be absent or empty. For an archive it may also be an S3 URL, or an export to continue.")
   private String outputLocation;
 
   @Spec private CommandSpec command;
@@ -122,7 +126,14 @@ public final class ExportCommand implements Callable<Integer> {
       backup.readTimedDocuments(
           (collection, key, json, writeTimeMs, hasLongId) -> {
             ExpiryPolicy policy = policies.get(StoreName.ofCollection(collection));
-            files.writeLine(collection, new ExportedDocument(key, json.getBytes(UTF_8), policy == null ? 0 : policy.resolveWriteTimeMs(writeTimeMs), hasLongId).encodeJson());
+            files.writeLine(
+                collection,
+                new ExportedDocument(
+                        key,
+                        json.getBytes(UTF_8),
+                        policy == null ? 0 : policy.resolveWriteTimeMs(writeTimeMs),
+                        hasLongId)
+                    .encodeJson());
           });
     }
     new OutcomeFiles(staging.resolve(OUTCOMES)).write(backup);

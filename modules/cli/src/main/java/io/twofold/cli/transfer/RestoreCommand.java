@@ -1,6 +1,5 @@
 package io.twofold.cli.transfer;
 
-import io.twofold.cli.archive.ArchiveExportOptions;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.archive.format.Archive;
@@ -10,6 +9,7 @@ import io.twofold.backup.OutputDirectory;
 import io.twofold.cli.LayoutOptions;
 import io.twofold.cli.NodeOptions;
 import io.twofold.cli.OutputOption;
+import io.twofold.cli.archive.ArchiveExportOptions;
 import io.twofold.cli.archive.ArchiveRestore;
 import io.twofold.cli.archive.RestoreMarker;
 import io.twofold.configuration.CommandException;
@@ -36,8 +36,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;

@@ -1,11 +1,11 @@
 package io.twofold.document.cold;
 
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import io.twofold.model.Catalog;
 import io.twofold.objectstore.ObjectStore;
 import io.twofold.objectstore.StoreUrl;
 import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

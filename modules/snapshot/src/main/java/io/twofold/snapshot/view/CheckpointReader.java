@@ -1,39 +1,41 @@
 package io.twofold.snapshot.view;
 
 import static java.util.Objects.requireNonNull;
-import io.twofold.document.json.WriteTimes;
-import io.twofold.document.json.ValueMapping;
-import io.twofold.model.Value;
-import io.twofold.replication.TransientLog;
-import io.twofold.rowstore.format.TableLayouts;
-import io.twofold.rowstore.format.TableLayout;
-import io.twofold.replication.ShardView;
-import io.twofold.model.ShardMap;
-import io.twofold.model.ShardId;
-import io.twofold.transaction.ScanPage;
-import io.twofold.rowstore.format.RowKeys;
-import io.twofold.model.Role;
-import io.twofold.replication.ReplicatedStore;
-import java.util.Map;
-import java.util.List;
-import io.twofold.storage.KeyRange;
-import java.io.IOException;
-import java.util.HashMap;
-import io.twofold.document.store.DocumentView;
-import io.twofold.document.store.DocumentKeys;
-import io.twofold.document.store.DocumentFormat;
+
 import io.twofold.coordinator.CoordinatorKeys;
-import java.util.function.Consumer;
-import java.util.concurrent.CompletableFuture;
 import io.twofold.coordinator.commit.CommitRecord;
-import io.twofold.document.store.ColdViewReader;
 import io.twofold.document.cold.ColdSource;
-import io.twofold.storage.Checkpoint;
-import io.twofold.model.Catalog;
-import io.twofold.runtime.ByteKey;
+import io.twofold.document.json.ValueMapping;
+import io.twofold.document.json.WriteTimes;
 import io.twofold.document.store.BackupDocument;
+import io.twofold.document.store.ColdViewReader;
+import io.twofold.document.store.DocumentFormat;
+import io.twofold.document.store.DocumentKeys;
+import io.twofold.document.store.DocumentView;
+import io.twofold.model.Catalog;
+import io.twofold.model.Role;
+import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
+import io.twofold.model.Value;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.ShardView;
+import io.twofold.replication.TransientLog;
+import io.twofold.rowstore.format.RowKeys;
+import io.twofold.rowstore.format.TableLayout;
+import io.twofold.rowstore.format.TableLayouts;
+import io.twofold.runtime.ByteKey;
+import io.twofold.storage.Checkpoint;
+import io.twofold.storage.KeyRange;
 import io.twofold.transaction.AttemptId;
+import io.twofold.transaction.ScanPage;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
 /**
  * Reads the committed values of one shard at a cut from a checkpoint of its state, without a
  * cluster. Every call blocks.
@@ -127,7 +129,8 @@ public final class CheckpointReader {
   public static List<ReplicatedStore.Entry> readCommitRecords(Checkpoint checkpoint)
       throws IOException {
     byte keyspace = CoordinatorKeys.COMMIT_RECORD;
-    return TransientLog.decodeRecords(keyspace, readKeyspace(new CheckpointView(checkpoint), keyspace));
+    return TransientLog.decodeRecords(
+        keyspace, readKeyspace(new CheckpointView(checkpoint), keyspace));
   }
 
   /** Omits the rows that a split has left in the shard (R66). */
@@ -182,7 +185,8 @@ public final class CheckpointReader {
     return DocumentFormat.toRecordKey(DocumentFormat.BODY_KEYSPACE, key);
   }
 
-  private void readSettled(ShardView view, KeyRange range, EntryHandler handler) throws IOException {
+  private void readSettled(ShardView view, KeyRange range, EntryHandler handler)
+      throws IOException {
     for (byte[] fromKey = range.from(); fromKey != null; ) {
       ShardView.Query query =
           new ShardView.Query(fromKey, range.to(), false, Integer.MAX_VALUE, PAGE_BYTES);
@@ -201,7 +205,8 @@ public final class CheckpointReader {
     while (true) {
       ShardView.Page page =
           readPage(
-              view, new ShardView.Query(range.from(), range.to(), false, Integer.MAX_VALUE, PAGE_BYTES));
+              view,
+              new ShardView.Query(range.from(), range.to(), false, Integer.MAX_VALUE, PAGE_BYTES));
       entries.addAll(page.entries());
       if (!page.hasMore()) {
         return entries;

@@ -1,44 +1,44 @@
 package io.twofold.transfer.export;
 
+import io.twofold.archive.BlockingTask;
+import io.twofold.archive.format.Archive;
+import io.twofold.archive.format.RestorePoint;
+import io.twofold.archive.restore.PointReader;
+import io.twofold.archive.restore.ShardRestorer;
+import io.twofold.document.cold.ColdConnection;
 import io.twofold.document.json.WriteTimes;
-import io.twofold.model.Value;
-import java.util.stream.Stream;
+import io.twofold.model.Catalog;
+import io.twofold.model.Role;
+import io.twofold.model.ShardId;
 import io.twofold.model.StoreName;
+import io.twofold.model.Value;
+import io.twofold.objectstore.ObjectStore;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.server.json.ReplyJson;
+import io.twofold.snapshot.view.CheckpointReader;
 import io.twofold.storage.StorageEngine;
 import io.twofold.storage.memory.SlabPool;
-import io.twofold.archive.restore.ShardRestorer;
-import io.twofold.model.ShardId;
-import io.twofold.model.Role;
-import io.twofold.archive.format.RestorePoint;
-import io.twofold.server.json.ReplyJson;
-import io.twofold.replication.ReplicatedStore;
 import io.twofold.transfer.ProgressLog;
-import io.twofold.archive.restore.PointReader;
-import java.nio.file.Path;
-import java.util.Optional;
-import io.twofold.objectstore.ObjectStore;
-import org.jspecify.annotations.Nullable;
-import io.twofold.runtime.MemoryPlan;
-import java.util.Map;
-import java.util.List;
-import java.time.Instant;
 import java.io.IOException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CompletionException;
-import java.util.Collections;
-import io.twofold.document.cold.ColdConnection;
-import io.twofold.snapshot.view.CheckpointReader;
-import io.twofold.model.Catalog;
-import io.twofold.archive.BlockingTask;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
-import io.twofold.archive.format.Archive;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of one partition of an export. Partitions divide the shards, and a repeated run skips
@@ -120,7 +120,8 @@ public final class ArchiveExport {
         runInParallel(pendingShards, shard -> exportShard(shard, commitRecords, cold));
       }
     }
-    return new Report(point.getTime(), point.number(), ownCount, recordCount.sum(), tryComplete(shards));
+    return new Report(
+        point.getTime(), point.number(), ownCount, recordCount.sum(), tryComplete(shards));
   }
 
   private List<ShardId> listStoreShards() {
@@ -137,7 +138,8 @@ public final class ArchiveExport {
   /** Each partition starts at another coordinator shard, and takes what the others have shared. */
   private List<ReplicatedStore.Entry> readCommitRecords(Partition partition) throws IOException {
     List<ShardId> coordinators = new ArrayList<>(reader.listShards(Role.COORDINATOR));
-    Collections.rotate(coordinators, (int) (-(long) partition.index * coordinators.size() / partition.count));
+    Collections.rotate(
+        coordinators, (int) (-(long) partition.index * coordinators.size() / partition.count));
     Map<ShardId, List<ReplicatedStore.Entry>> recordsByShard = new ConcurrentHashMap<>();
     runInParallel(
         coordinators,
@@ -152,7 +154,8 @@ public final class ArchiveExport {
     return recordsByShard.values().stream().flatMap(List::stream).toList();
   }
 
-  private void exportShard(ShardId shard, List<ReplicatedStore.Entry> commitRecords, ColdConnection cold)
+  private void exportShard(
+      ShardId shard, List<ReplicatedStore.Entry> commitRecords, ColdConnection cold)
       throws IOException {
     List<ExportOutput.DataFile> files = new ArrayList<>();
     reader.readShard(
@@ -161,7 +164,9 @@ public final class ArchiveExport {
         data -> {
           for (StoreName store : listStores(shard.role())) {
             files.addAll(
-                store.isTable() ? exportTable(shard, data, store) : exportCollection(shard, data, store, cold));
+                store.isTable()
+                    ? exportTable(shard, data, store)
+                    : exportCollection(shard, data, store, cold));
           }
           return files;
         });
@@ -169,13 +174,14 @@ public final class ArchiveExport {
     completedShardCount.incrementAndGet();
   }
 
-  private List<ExportOutput.DataFile> exportTable(ShardId shard, CheckpointReader data, StoreName store)
-      throws IOException {
+  private List<ExportOutput.DataFile> exportTable(
+      ShardId shard, CheckpointReader data, StoreName store) throws IOException {
     Catalog.Table table = reader.getCatalog().getTable(store.name());
     RecordFile.Factory<Map<String, Value>> factory =
         path ->
             options.format() == ExportOptions.Format.PARQUET
-                ? new ParquetFile<>(path, ParquetLayout.ofTable(table.schema(), options.timestamps()))
+                ? new ParquetFile<>(
+                    path, ParquetLayout.ofTable(table.schema(), options.timestamps()))
                 : new JsonLinesFile<>(path, ReplyJson::encodeRow);
     try (FileSeries<Map<String, Value>> series = openSeries(shard, store, factory)) {
       if (!reader.isHidden(table.id())) {
@@ -186,7 +192,8 @@ public final class ArchiveExport {
   }
 
   private List<ExportOutput.DataFile> exportCollection(
-      ShardId shard, CheckpointReader data, StoreName store, ColdConnection cold) throws IOException {
+      ShardId shard, CheckpointReader data, StoreName store, ColdConnection cold)
+      throws IOException {
     Catalog.DocumentCollection collection = reader.getCatalog().getCollection(store.name());
     RecordFile.Factory<ExportedDocument> factory =
         path ->
@@ -203,9 +210,13 @@ public final class ArchiveExport {
             (key, stored) -> {
               // A commit that the shard had not applied yet happened just before the point.
               long writeTimeMs =
-                  stored.writeTimeMs() == WriteTimes.PENDING ? point.timeMs() : stored.writeTimeMs();
+                  stored.writeTimeMs() == WriteTimes.PENDING
+                      ? point.timeMs()
+                      : stored.writeTimeMs();
               if (writeTimeMs >= sinceMs || writeTimeMs == WriteTimes.NONE) {
-                writeRecord(series, new ExportedDocument(key, stored.text(), writeTimeMs, stored.hasLongId()));
+                writeRecord(
+                    series,
+                    new ExportedDocument(key, stored.text(), writeTimeMs, stored.hasLongId()));
               }
             });
       }
@@ -213,9 +224,14 @@ public final class ArchiveExport {
     }
   }
 
-  private <T> FileSeries<T> openSeries(ShardId shard, StoreName store, RecordFile.Factory<T> factory) {
+  private <T> FileSeries<T> openSeries(
+      ShardId shard, StoreName store, RecordFile.Factory<T> factory) {
     return new FileSeries<>(
-        output, factory, workDirectory.resolve(shard + ".part"), store.name() + "/" + shard, options.format());
+        output,
+        factory,
+        workDirectory.resolve(shard + ".part"),
+        store.name() + "/" + shard,
+        options.format());
   }
 
   private <T> void writeRecord(FileSeries<T> series, T record) throws IOException {
@@ -262,7 +278,8 @@ public final class ArchiveExport {
   /** Returns once no task runs. The first failure ends the others, and is thrown. */
   private void runInParallel(List<ShardId> shards, ShardTask task) {
     Runtime runtime = Runtime.getRuntime();
-    int threadCount = Math.clamp(runtime.maxMemory() / HEAP_BYTES_PER_THREAD, 1, runtime.availableProcessors());
+    int threadCount =
+        Math.clamp(runtime.maxMemory() / HEAP_BYTES_PER_THREAD, 1, runtime.availableProcessors());
     try (ExecutorService workers = Executors.newFixedThreadPool(threadCount)) {
       for (ShardId shard : shards) {
         BlockingTask<ShardId> guarded =

@@ -1,10 +1,11 @@
 package io.twofold.transfer.export;
 
 import io.twofold.model.StoreName;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What every partition of an export must agree on.
  *

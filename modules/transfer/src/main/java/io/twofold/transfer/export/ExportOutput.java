@@ -1,30 +1,30 @@
 package io.twofold.transfer.export;
 
-import io.twofold.model.ShardId;
-import io.twofold.transaction.ScanPage;
-import io.twofold.archive.format.RestorePoint;
-import io.twofold.replication.ReplicatedStore;
-import io.twofold.server.json.RecordJson;
-import java.nio.file.Path;
-import java.util.Optional;
-import io.twofold.objectstore.ObjectStore;
-import java.nio.file.NoSuchFileException;
-import java.util.List;
-import java.io.InputStream;
-import java.io.IOException;
-import java.nio.file.Files;
-import io.twofold.configuration.CommandException;
-import java.util.zip.CRC32C;
-import io.twofold.runtime.ByteWriter;
-import io.twofold.runtime.ByteReader;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.twofold.archive.format.RestorePoint;
+import io.twofold.configuration.CommandException;
+import io.twofold.model.ShardId;
+import io.twofold.objectstore.ObjectStore;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.server.json.RecordJson;
+import io.twofold.transaction.ScanPage;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.io.OutputStream;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.CRC32C;
 
 /**
  * The objects of an export, which its partitions share. Each appears whole, and depends only on the
@@ -39,7 +39,8 @@ final class ExportOutput {
   private static final String PROGRESS_DIRECTORY = "_export.progress";
 
   private static final int FORMAT_VERSION = 1;
-  private static final ObjectMapper MAPPER = new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
   private final ObjectStore store;
 
@@ -72,14 +73,17 @@ final class ExportOutput {
   /** Returns {@code proposal}, or the plan that another partition has written first. */
   Plan adoptPlan(Plan proposal, List<String> directories) throws IOException {
     for (String directory : directories) {
-      boolean hasFiles = store.listChildren(directory).stream().anyMatch(name -> !name.startsWith("."));
+      boolean hasFiles =
+          store.listChildren(directory).stream().anyMatch(name -> !name.startsWith("."));
       // Another partition writes its plan before any file.
       if (hasFiles && findPlan().isEmpty()) {
         throw new CommandException("--output already has other files in " + directory);
       }
     }
     store.createTopDirectory(PROGRESS_DIRECTORY);
-    return store.putObjectIfAbsent(PLAN_NAME, encodeJson(proposal)) ? proposal : findPlan().orElseThrow();
+    return store.putObjectIfAbsent(PLAN_NAME, encodeJson(proposal))
+        ? proposal
+        : findPlan().orElseThrow();
   }
 
   void createDirectories(List<String> directories) throws IOException {
@@ -95,7 +99,10 @@ final class ExportOutput {
         new DigestInputStream(Files.newInputStream(file), MessageDigest.getInstance("SHA-256"))) {
       input.transferTo(OutputStream.nullOutputStream());
       return new DataFile(
-          name, recordCount, byteCount, HexFormat.of().formatHex(input.getMessageDigest().digest()));
+          name,
+          recordCount,
+          byteCount,
+          HexFormat.of().formatHex(input.getMessageDigest().digest()));
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("the JDK lacks SHA-256", e);
     }
@@ -123,11 +130,15 @@ final class ExportOutput {
     return Optional.of(ScanPage.decode(reader).entries());
   }
 
-  void putCommitRecords(ShardId coordinator, List<ReplicatedStore.Entry> records) throws IOException {
+  void putCommitRecords(ShardId coordinator, List<ReplicatedStore.Entry> records)
+      throws IOException {
     byte[] page = new ScanPage(records, null).toBytes();
     putBytes(
         PROGRESS_DIRECTORY + "/" + coordinator + ".commits",
-        new ByteWriter().writeLong(computeChecksum(new ByteReader(page))).writeRaw(page).toByteArray());
+        new ByteWriter()
+            .writeLong(computeChecksum(new ByteReader(page)))
+            .writeRaw(page)
+            .toByteArray());
   }
 
   /** Covers the reader's remaining bytes. */

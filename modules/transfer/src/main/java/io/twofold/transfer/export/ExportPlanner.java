@@ -1,18 +1,18 @@
 package io.twofold.transfer.export;
 
-import io.twofold.model.StoreName;
-import java.util.Set;
-import io.twofold.archive.format.RestorePoint;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.twofold.archive.format.Archive;
 import io.twofold.archive.format.PointSearch;
-import java.util.List;
-import java.time.Instant;
-import java.io.IOException;
-import java.util.HashSet;
-import java.time.Duration;
+import io.twofold.archive.format.RestorePoint;
 import io.twofold.configuration.CommandException;
 import io.twofold.model.Catalog;
-import io.twofold.archive.format.Archive;
-import com.google.common.util.concurrent.Uninterruptibles;
+import io.twofold.model.StoreName;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /** Chooses the point and the stores of an export, on which all its partitions then agree. */
 record ExportPlanner(Archive archive, ExportOptions options, ExportOutput output) {
@@ -37,7 +37,8 @@ record ExportPlanner(Archive archive, ExportOptions options, ExportOutput output
     }
     if (!plan.options().equals(options.describe())) {
       throw new CommandException(
-          "--output holds an export with %s; this one has %s".formatted(plan.options(), options.describe()));
+          "--output holds an export with %s; this one has %s"
+              .formatted(plan.options(), options.describe()));
     }
     return archive.readPoint(plan.point());
   }
@@ -58,16 +59,19 @@ record ExportPlanner(Archive archive, ExportOptions options, ExportOutput output
       Uninterruptibles.sleepUninterruptibly(NEXT_POINT_TIMEOUT);
     }
     RestorePoint later = new PointSearch(archive).getPointAt(time.toEpochMilli());
-    if (isOpenEnded(later, time) && (later.number() != point.number() || time.isAfter(Instant.now()))) {
+    if (isOpenEnded(later, time)
+        && (later.number() != point.number() || time.isAfter(Instant.now()))) {
       throw new CommandException(
-          "--time is %s, but the archive's latest point has the time %s".formatted(time, later.getTime()));
+          "--time is %s, but the archive's latest point has the time %s"
+              .formatted(time, later.getTime()));
     }
     return later;
   }
 
   /** Returns whether a later point could still precede {@code time}. */
   private boolean isOpenEnded(RestorePoint point, Instant time) throws IOException {
-    return point.getTime().isBefore(time) && archive.findLastPointNumber().orElse(0) == point.number();
+    return point.getTime().isBefore(time)
+        && archive.findLastPointNumber().orElse(0) == point.number();
   }
 
   /** Throws if the point lacks a store, or two would share a directory. */

@@ -1,8 +1,10 @@
 package io.twofold.transfer.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.twofold.server.json.JsonOutput;
 import java.time.Instant;
+
 /** A document in an export. {@code writeTimeMs} is 0 if it is unknown or omitted. */
 public record ExportedDocument(String key, byte[] text, long writeTimeMs, boolean hasLongId) {
   /** Returns its line in JSON Lines. */

@@ -1,12 +1,13 @@
 package io.twofold.transfer.export;
 
-import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
-import java.util.Locale;
-import java.util.List;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The files of one shard's part of a table or collection. There is at least one, so that a query
  * finds the columns even without records.

@@ -1,12 +1,12 @@
 package io.twofold.transfer.export;
 
-import java.nio.file.Path;
-import io.twofold.server.json.JsonOutput;
-import java.io.IOException;
-import java.util.function.Function;
-import java.nio.file.Files;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.io.CountingOutputStream;
+import io.twofold.server.json.JsonOutput;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Function;
 
 /** A file with one JSON value on each line. */
 final class JsonLinesFile<T> implements RecordFile<T> {

@@ -1,10 +1,9 @@
 package io.twofold.transfer.export;
 
 import com.github.luben.zstd.Zstd;
-import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.bytes.HeapByteBufferAllocator;
 import org.apache.parquet.column.ColumnWriteStore;
@@ -17,6 +16,7 @@ import org.apache.parquet.io.ColumnIOFactory;
 import org.apache.parquet.io.LocalOutputFile;
 import org.apache.parquet.io.api.RecordConsumer;
 import org.apache.parquet.schema.MessageType;
+import org.jspecify.annotations.Nullable;
 
 /** A Parquet file. {@code ParquetWriter} needs Hadoop, so this uses the layer below it. */
 final class ParquetFile<T> implements RecordFile<T> {

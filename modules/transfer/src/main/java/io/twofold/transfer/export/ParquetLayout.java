@@ -1,15 +1,5 @@
 package io.twofold.transfer.export;
 
-import io.twofold.model.Value;
-import java.util.UUID;
-import io.twofold.model.TableSchema;
-import java.util.Map;
-import java.util.List;
-import java.time.Instant;
-import io.twofold.configuration.CommandException;
-import io.twofold.model.Column;
-import io.twofold.runtime.ByteWriter;
-import java.util.function.BiConsumer;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BINARY;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BOOLEAN;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.DOUBLE;
@@ -17,8 +7,18 @@ import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.FIXED_LE
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT32;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT64;
 
+import io.twofold.configuration.CommandException;
+import io.twofold.model.Column;
+import io.twofold.model.TableSchema;
+import io.twofold.model.Value;
+import io.twofold.runtime.ByteWriter;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.BiConsumer;
 import org.apache.parquet.column.ParquetProperties;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.io.api.RecordConsumer;
@@ -39,7 +39,9 @@ record ParquetLayout<T>(
             name,
             Types.required(BINARY).as(LogicalTypeAnnotation.stringType()).named("key"),
             Types.optional(INT64)
-                .as(LogicalTypeAnnotation.timestampType(true, LogicalTypeAnnotation.TimeUnit.MILLIS))
+                .as(
+                    LogicalTypeAnnotation.timestampType(
+                        true, LogicalTypeAnnotation.TimeUnit.MILLIS))
                 .named("write_time"),
             Types.required(BINARY).as(LogicalTypeAnnotation.jsonType()).named("value")),
         ParquetProperties.builder()
@@ -50,12 +52,16 @@ record ParquetLayout<T>(
             .estimateRowCountForPageSizeCheck(false)
             .build(),
         (document, consumer) -> {
-          writeField(consumer, "key", 0, () -> consumer.addBinary(Binary.fromString(document.key())));
+          writeField(
+              consumer, "key", 0, () -> consumer.addBinary(Binary.fromString(document.key())));
           if (document.writeTimeMs() != 0) {
             writeField(consumer, "write_time", 1, () -> consumer.addLong(document.writeTimeMs()));
           }
           writeField(
-              consumer, "value", 2, () -> consumer.addBinary(Binary.fromConstantByteArray(document.text())));
+              consumer,
+              "value",
+              2,
+              () -> consumer.addBinary(Binary.fromConstantByteArray(document.text())));
         });
   }
 
@@ -72,14 +78,18 @@ record ParquetLayout<T>(
             Value value = row.getOrDefault(column.name(), Value.NULL);
             if (!(value instanceof Value.Null)) {
               writeField(
-                  consumer, column.name(), index, () -> addValue(consumer, table, column, value, timestamps));
+                  consumer,
+                  column.name(),
+                  index,
+                  () -> addValue(consumer, table, column, value, timestamps));
             }
           }
         });
   }
 
   private static Type toType(Column column, ExportOptions.TimestampType timestamps) {
-    Type.Repetition repetition = column.nullable() ? Type.Repetition.OPTIONAL : Type.Repetition.REQUIRED;
+    Type.Repetition repetition =
+        column.nullable() ? Type.Repetition.OPTIONAL : Type.Repetition.REQUIRED;
     var builder =
         switch (column.type()) {
           case INT64 -> Types.primitive(INT64, repetition);
@@ -91,7 +101,9 @@ record ParquetLayout<T>(
               timestamps == ExportOptions.TimestampType.STRING
                   ? Types.primitive(BINARY, repetition).as(LogicalTypeAnnotation.stringType())
                   : Types.primitive(INT64, repetition)
-                      .as(LogicalTypeAnnotation.timestampType(true, LogicalTypeAnnotation.TimeUnit.MICROS));
+                      .as(
+                          LogicalTypeAnnotation.timestampType(
+                              true, LogicalTypeAnnotation.TimeUnit.MICROS));
           case DECIMAL ->
               Types.primitive(INT64, repetition)
                   .as(LogicalTypeAnnotation.decimalType(column.scale(), column.precision()));
@@ -134,7 +146,8 @@ record ParquetLayout<T>(
   }
 
   private static long toMicroseconds(Instant time, TableSchema table, Column column) {
-    if (time.getNano() % 1_000 != 0 || Math.abs(time.getEpochSecond()) >= Long.MAX_VALUE / 1_000_000) {
+    if (time.getNano() % 1_000 != 0
+        || Math.abs(time.getEpochSecond()) >= Long.MAX_VALUE / 1_000_000) {
       throw new CommandException(
           "column %s of table %s has the time %s, which microseconds cannot hold; export to another --output with --timestamps string"
               .formatted(column.name(), table.name(), time));
@@ -142,7 +155,8 @@ record ParquetLayout<T>(
     return time.getEpochSecond() * 1_000_000 + time.getNano() / 1_000;
   }
 
-  private static void writeField(RecordConsumer consumer, String name, int index, Runnable valueWriter) {
+  private static void writeField(
+      RecordConsumer consumer, String name, int index, Runnable valueWriter) {
     consumer.startField(name, index);
     valueWriter.run();
     consumer.endField(name, index);

@@ -1,7 +1,8 @@
 package io.twofold.transfer.export;
 
-import java.nio.file.Path;
 import java.io.IOException;
+import java.nio.file.Path;
+
 /** A local file that takes the rows of a table, or the documents of a collection. */
 interface RecordFile<T> extends AutoCloseable {
   /** Creates a file. */

@@ -68,6 +68,10 @@ final class IndexBuildInspector {
 
   private CompletableFuture<Optional<IndexBuild>> inspectIndex(
       StoreName store, Index index, IndexId id) {
+    if (builtIds.contains(id)) {
+      return CompletableFuture.completedFuture(
+          Optional.of(new IndexBuild(store.toString(), index.name(), true, null)));
+    }
     Request lookup =
         new Request.OneShot(
             null, List.of(PendingIndexes.createEmptyLookup(store, index)), LOOKUP_TIMEOUT_MS);

@@ -160,7 +160,10 @@ final class NodeClusterService implements ClusterService {
 
   @Override
   public CompletableFuture<Inspection> inspect() {
-    return inspector.inspect().thenCombine(indexBuilds.listBuilds(), Inspection::withIndexBuilds);
+    // The lookups of the listing follow the inspection, which would otherwise show them.
+    return inspector
+        .inspect()
+        .thenCompose(inspection -> indexBuilds.listBuilds().thenApply(inspection::withIndexBuilds));
   }
 
   @Override

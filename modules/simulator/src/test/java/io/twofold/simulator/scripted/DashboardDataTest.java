@@ -300,7 +300,9 @@ final class DashboardDataTest extends ScriptedCluster {
 
     call(new Request.Rollback(writer));
     waitFor(added);
-    assertThat(inspectCluster().indexBuilds()).isEmpty();
+    Inspection inspection = inspectCluster();
+    assertThat(inspection.indexBuilds()).isEmpty();
+    assertThat(inspection.transactions()).isEmpty();
   }
 
   private void assertLockTimeout(Operation write) {

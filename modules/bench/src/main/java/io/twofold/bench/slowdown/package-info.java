@@ -1,4 +1,4 @@
-/** The workload in which nodes of a local cluster are slowed by pauses. */
+/** The schedules of the pauses that slow the nodes of a local cluster. */
 @NullMarked
 package io.twofold.bench.slowdown;
 

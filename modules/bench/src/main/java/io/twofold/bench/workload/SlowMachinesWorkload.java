@@ -1,4 +1,4 @@
-package io.twofold.bench.slowdown;
+package io.twofold.bench.workload;
 
 import io.twofold.bench.BenchmarkOptions;
 import io.twofold.bench.BenchmarkRun;
@@ -7,7 +7,7 @@ import io.twofold.bench.load.LatencyStatistics;
 import io.twofold.bench.load.LoadGenerator;
 import io.twofold.bench.load.Measurement;
 import io.twofold.bench.load.Outcome;
-import io.twofold.bench.workload.Workload;
+import io.twofold.bench.slowdown.StealTrace;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ShardId;
 import java.util.HashMap;

@@ -1,6 +1,7 @@
-package io.twofold.bench.slowdown;
+package io.twofold.bench.workload;
 
 import io.twofold.bench.NodeProcesses;
+import io.twofold.bench.slowdown.Slowdown;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;

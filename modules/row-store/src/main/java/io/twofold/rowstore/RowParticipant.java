@@ -419,11 +419,6 @@ final class RowParticipant implements Participant<RowBranch> {
   }
 
   @Override
-  public void awaitDurability(Runnable onDurable) {
-    store.whenDurableDeferred(onDurable);
-  }
-
-  @Override
   public void abort(RowBranch branch) {
     if (branch.isPrepared()) {
       branch.unpinRows(restrictions);

@@ -419,7 +419,7 @@ public abstract class Branch extends LockOwner implements AttemptRef {
 
   /**
    * Reports that the committed prepare is certainly gone and its writes are durable (R4), or will
-   * be after {@link Participant#awaitDurability}. It may precede or follow {@link #end}.
+   * be once the host's log is. It may precede or follow {@link #end}.
    */
   public final void acknowledgeCommit() {
     getRunner().acknowledger.add(this);

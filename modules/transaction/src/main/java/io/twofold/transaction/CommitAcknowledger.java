@@ -1,5 +1,6 @@
 package io.twofold.transaction;
 
+import io.twofold.replication.ReplicatedStore;
 import io.twofold.model.ShardId;
 import io.twofold.replication.Dependencies;
 import io.twofold.replication.Endpoint;
@@ -33,7 +34,7 @@ public final class CommitAcknowledger {
 
   private final EventLoop loop;
   private final ShardId shard;
-  private final Participant<?> participant;
+  private final ReplicatedStore host;
   private final Dependencies dependencies;
   private @Nullable Range[] lastRangesByCoordinator;
   private List<Range> ranges = new ArrayList<>();
@@ -43,12 +44,11 @@ public final class CommitAcknowledger {
       EventLoop loop,
       ShardId shard,
       int coordinatorShardCount,
-      Participant<?> participant,
-      Dependencies dependencies) {
-    this.dependencies = dependencies;
+      ReplicatedStore host) {
+    this.dependencies = host.getDependencies();
     this.loop = loop;
     this.shard = shard;
-    this.participant = participant;
+    this.host = host;
     this.lastRangesByCoordinator = new Range[coordinatorShardCount];
   }
 
@@ -82,7 +82,7 @@ public final class CommitAcknowledger {
     List<Range> batch = ranges;
     ranges = new ArrayList<>();
     Arrays.fill(lastRangesByCoordinator, null);
-    participant.awaitDurability(() -> batch.forEach(this::sendRange));
+    host.whenDurableDeferred(() -> batch.forEach(this::sendRange));
   }
 
   private void sendRange(Range range) {

@@ -65,14 +65,6 @@ public interface Participant<A extends Branch> extends LockStore {
   void abort(A branch);
 
   /**
-   * Runs {@code onDurable} once the commits for which {@link Branch#acknowledgeCommit} was called
-   * are durable (R4). The default suits a store that waits for each commit by itself.
-   */
-  default void awaitDurability(Runnable onDurable) {
-    onDurable.run();
-  }
-
-  /**
    * Hints that a command is about to run, and returns the key that it will lock. {@link
    * #preloadAnnounced} follows a group of these.
    */

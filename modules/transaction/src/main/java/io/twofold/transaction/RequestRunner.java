@@ -70,8 +70,7 @@ final class RequestRunner<A extends Branch> {
             loop,
             shard,
             context.getShardMap().getShardCount(Role.COORDINATOR),
-            participant,
-            stamp.getHostDependencies());
+            stamp.getHost());
     this.replies = new ReplySender<>(loop, shard, participant, stamp);
     this.inspector = new ParticipantInspector(loop, shard, participant, lockTable);
     this.preparedGauge = new PreparedAttemptGauge(context.meters(), shard);

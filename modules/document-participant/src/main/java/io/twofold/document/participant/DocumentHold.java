@@ -139,7 +139,7 @@ final class DocumentHold extends Hold
 
   @Override
   public long preload() {
-    return branch.preloadFields() + (isCommitting ? 0 : intentVersion + key.bytes().length);
+    return branch.preloadFields() + intentVersion + key.bytes().length;
   }
 
   @Override

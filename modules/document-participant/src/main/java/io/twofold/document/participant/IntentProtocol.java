@@ -280,21 +280,21 @@ final class IntentProtocol {
     } else if (branch.hasWaiters()) {
       releaseLocksIfVisible(branch);
     }
-    onWriteDurable(branch);
+    onWriteApplied(branch);
   }
 
   void onIntentApplied(DocumentHold hold, long version) {
     if (isApplied(version)) {
-      onWriteDurable(hold.branch);
+      onWriteApplied(hold.branch);
     } else {
       readAndApplyIntent(
           hold.branch.getCoordinator(),
           new IntentToken(hold.key, hold.intentVersion),
-          () -> onWriteDurable(hold.branch));
+          () -> onWriteApplied(hold.branch));
     }
   }
 
-  private static void onWriteDurable(DocumentBranch branch) {
+  private static void onWriteApplied(DocumentBranch branch) {
     if (--branch.pendingWriteCount == 0) {
       branch.acknowledgeCommit();
       branch.endOnce();

@@ -1,7 +1,10 @@
 package io.twofold.document.store;
 
-/** A compare-and-set's callback whose write may wait for the log entry of a later write. */
+/** A compare-and-set's callback whose caller may await the write's durability by itself. */
 public interface Deferrable {
-  /** Returns whether no client and no lock waits for the callback. */
+  /**
+   * Returns whether a store in the caller's own log may report a success as soon as it has written
+   * it. That write may also wait for the log entry of a later one.
+   */
   boolean isDeferrable();
 }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Reports written versions once they are durable, with one callback for several of a Raft entry.
  */
 final class DurableVersions {
-  private static final int BATCH_CAPACITY = 16;
+  private static final int BATCH_CAPACITY = 32;
 
   private final ReplicatedStore records;
   private @Nullable Batch openBatch;
@@ -18,7 +18,6 @@ final class DurableVersions {
     final LongConsumer[] callbacks = new LongConsumer[BATCH_CAPACITY];
     final long[] versions = new long[BATCH_CAPACITY];
     int size;
-    boolean isDeferred = true;
 
     @SuppressWarnings("UnusedVariable") // See Preloadable.
     long preloadChecksum;
@@ -45,7 +44,10 @@ final class DurableVersions {
 
   /** Adds a version whose records the caller has just written. */
   void add(LongConsumer callback, long version) {
-    boolean isDeferrable = callback instanceof Deferrable deferrable && deferrable.isDeferrable();
+    if (callback instanceof Deferrable deferrable && deferrable.isDeferrable()) {
+      callback.accept(version);
+      return;
+    }
     Batch batch = openBatch;
     if (batch != null && batch.size < BATCH_CAPACITY) {
       batch.add(callback, version);
@@ -54,11 +56,7 @@ final class DurableVersions {
       batch.add(callback, version);
       openBatch = batch;
       records.writeAtBatchEnd(batchCloser);
-      records.whenDurableDeferred(batch);
-    }
-    if (batch.isDeferred && !isDeferrable) {
-      batch.isDeferred = false;
-      records.whenDurable(() -> {});
+      records.whenDurable(batch);
     }
   }
 

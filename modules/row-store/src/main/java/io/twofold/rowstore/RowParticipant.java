@@ -4,7 +4,6 @@ import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
-import io.twofold.replication.DurabilityQueue;
 import io.twofold.replication.InheritedMemory;
 import io.twofold.replication.LargeWriteQueue;
 import io.twofold.replication.ReplicatedStore;
@@ -54,7 +53,6 @@ final class RowParticipant implements Participant<RowBranch> {
   private final ParticipantServer<RowBranch> server;
   private final ScannedRanges scannedRanges;
   private final TransientLog prepareLog;
-  private final DurabilityQueue<RowBranch> preparing;
   private final WrittenCatalogVersion writtenCatalogVersion;
   private final LockedRowMemory rowMemory;
   private final long maxWriteBytes;
@@ -112,9 +110,6 @@ final class RowParticipant implements Participant<RowBranch> {
             ADMITTED_WINDOW_COUNT * largeWrites.getShardWindowBytes(),
             this::submitPrepare);
     this.prepareLog = new TransientLog(store, RowKeys.PREPARE_KEYSPACE);
-    this.preparing =
-        new DurabilityQueue<>(
-            store, branches -> branches.forEach(branch -> branch.completePrepare(false)));
   }
 
   void start() {
@@ -367,7 +362,7 @@ final class RowParticipant implements Participant<RowBranch> {
     PrepareRecord.encodeValue(branch, prepareLog.beginValue());
     branch.prepareHandle = prepareLog.endRecord();
     branch.pinRows(restrictions);
-    preparing.add(branch);
+    branch.completePrepareInLog(false);
   }
 
   @Override

@@ -27,6 +27,8 @@ public abstract class Branch extends LockOwner implements AttemptRef {
     IDLE,
     EXECUTED,
     VOTED,
+    /** As {@link #VOTED}, but the vote must not be sent before the host's log is durable. */
+    VOTE_LOGGED,
     CONFIRMED,
     /** It is confirmed, and the reply has the deferred results. */
     FETCHED,
@@ -404,6 +406,11 @@ public abstract class Branch extends LockOwner implements AttemptRef {
    */
   public final void completePrepare(boolean needsConfirmation) {
     getRunner().onPrepared(this, needsConfirmation);
+  }
+
+  /** Like {@link #completePrepare}, for a prepare that is durable once the host's log is (R222). */
+  public final void completePrepareInLog(boolean needsConfirmation) {
+    getRunner().onPrepareLogged(this, needsConfirmation);
   }
 
   /** Fails the running request with a retryable error, and aborts the attempt unless prepared. */

@@ -1,9 +1,9 @@
 package io.twofold.transaction;
 
-import io.twofold.replication.ReplicatedStore;
 import io.twofold.model.ShardId;
 import io.twofold.replication.Dependencies;
 import io.twofold.replication.Endpoint;
+import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,10 +41,7 @@ public final class CommitAcknowledger {
   private boolean isBatchScheduled;
 
   CommitAcknowledger(
-      EventLoop loop,
-      ShardId shard,
-      int coordinatorShardCount,
-      ReplicatedStore host) {
+      EventLoop loop, ShardId shard, int coordinatorShardCount, ReplicatedStore host) {
     this.dependencies = host.getDependencies();
     this.loop = loop;
     this.shard = shard;

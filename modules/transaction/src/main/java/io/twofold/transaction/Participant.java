@@ -43,8 +43,9 @@ public interface Participant<A extends Branch> extends LockStore {
   void confirm(A branch);
 
   /**
-   * Makes the attempt's writes durable, and ends with {@link Branch#completePrepare}. From this
-   * call on, only the coordinator ends the attempt, even after a refusal (R2).
+   * Makes the attempt's writes durable, and ends with {@link Branch#completePrepare} or {@link
+   * Branch#completePrepareInLog}. From this call on, only the coordinator ends the attempt, even
+   * after a refusal (R2).
    */
   void prepare(A branch);
 

@@ -7,6 +7,7 @@ import io.twofold.model.TransactionError;
 import io.twofold.replication.Dependencies;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.transaction.ParticipantResponse.Confirmed;
@@ -24,23 +25,25 @@ final class ReplySender<A extends Branch> {
   private final ParticipantStamp stamp;
   private final Dependencies dependencies;
   private final VoteCollector votes;
+  private final VoteCollector loggedVotes;
   private Executed executed = new Executed();
   private ByteWriter voteToken = new ByteWriter();
 
   ReplySender(EventLoop loop, ShardId shard, Participant<A> participant, ParticipantStamp stamp) {
-
     this.loop = loop;
     this.shard = shard;
     this.participant = participant;
     this.stamp = stamp;
     this.dependencies = stamp.getHostDependencies();
-    this.votes = new VoteCollector(loop, shard, stamp);
+    this.votes = new VoteCollector(loop, shard, stamp, Runnable::run);
+    this.loggedVotes = new VoteCollector(loop, shard, stamp, stamp::awaitDurability);
   }
 
   /** Sends the branch's reply, if it has one. */
   void sendReply(int nodeId, A branch) {
     switch (branch.getState()) {
       case EXECUTED, VOTED -> sendExecuted(nodeId, branch);
+      case VOTE_LOGGED -> stamp.awaitDurability(() -> repeatLoggedVote(nodeId, branch));
       case CONFIRMED -> sendConfirmed(nodeId, branch, List.of());
       case FETCHED -> sendConfirmed(nodeId, branch, branch.getResults());
       case REFUSED ->
@@ -52,6 +55,24 @@ final class ReplySender<A extends Branch> {
               false);
       default -> {}
     }
+  }
+
+  private void repeatLoggedVote(int nodeId, A branch) {
+    if (branch.getState() == Branch.State.VOTE_LOGGED) {
+      branch.setState(Branch.State.VOTED);
+      sendExecuted(nodeId, branch);
+    }
+  }
+
+  /** Sends a member's vote once the host's log is durable, or returns false. */
+  boolean tryCollectLoggedVote(A branch) {
+    if (!branch.isUnansweredMember) {
+      return false;
+    }
+    branch.isUnansweredMember = false;
+    voteToken.truncate(0);
+    participant.encodeVoteToken(branch, voteToken);
+    return loggedVotes.tryAddReply(branch, new ByteSlice().wrap(voteToken));
   }
 
   void sendRefusal(
@@ -106,7 +127,6 @@ final class ReplySender<A extends Branch> {
     }
     boolean isCollected =
         branch.isUnansweredMember && votes.tryAddReply(branch, executed.voteToken.wrap(voteToken));
-
     branch.isUnansweredMember = false;
     if (isCollected) {
       return;

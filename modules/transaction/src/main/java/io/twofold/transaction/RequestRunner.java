@@ -67,10 +67,7 @@ final class RequestRunner<A extends Branch> {
     this.memory = new BranchMemory(loop, shard, context.budgets().participants());
     this.acknowledger =
         new CommitAcknowledger(
-            loop,
-            shard,
-            context.getShardMap().getShardCount(Role.COORDINATOR),
-            stamp.getHost());
+            loop, shard, context.getShardMap().getShardCount(Role.COORDINATOR), stamp.getHost());
     this.replies = new ReplySender<>(loop, shard, participant, stamp);
     this.inspector = new ParticipantInspector(loop, shard, participant, lockTable);
     this.preparedGauge = new PreparedAttemptGauge(context.meters(), shard);
@@ -200,6 +197,19 @@ final class RequestRunner<A extends Branch> {
   void onPrepared(Branch branch, boolean needsConfirmation) {
     if (branch.getState() == State.PREPARING) {
       finishExecute(branch, State.VOTED, needsConfirmation);
+    }
+  }
+
+  /** A member's vote is encoded now, so that its durability needs no visit of the branch. */
+  void onPrepareLogged(Branch branch, boolean needsConfirmation) {
+    if (branch.getState() != State.PREPARING) {
+      return;
+    }
+    branch.needsConfirmation = needsConfirmation;
+    if (replies.tryCollectLoggedVote(cast(branch))) {
+      branch.setState(State.VOTE_LOGGED);
+    } else {
+      stamp.awaitDurability(() -> onPrepared(branch, needsConfirmation));
     }
   }
 

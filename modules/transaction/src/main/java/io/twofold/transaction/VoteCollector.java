@@ -10,25 +10,36 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Message;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
-/** Sends the members' replies of one loop iteration as one {@link Votes} for each coordinator. */
+/** Joins the members' replies of one loop iteration into one {@link Votes} for each coordinator. */
 final class VoteCollector {
   /** A message takes no further member once it has this size, and no member that is larger. */
   private static final InternalLimit MAX_MESSAGE_BYTES =
       new InternalLimit("votes_message_bytes", 8 << 10, 24);
 
-  /** The unsent replies to one coordinator shard. */
+  private static final int INITIAL_MESSAGE_BYTES = 256;
+
   private final class OpenVotes implements Message {
+    final int nodeId;
     final int coordinatorShard;
-    final ByteWriter members = new ByteWriter();
-    int nodeId;
-    long term;
+    final long term;
+    final ByteWriter members = new ByteWriter(INITIAL_MESSAGE_BYTES);
     long lastSequence;
     long lastLockToken;
 
-    OpenVotes(int coordinatorShard) {
-      this.coordinatorShard = coordinatorShard;
+    OpenVotes(Branch first) {
+      this.nodeId = first.coordinatorNodeId;
+      this.coordinatorShard = first.coordinatorShard();
+      this.term = first.term();
+    }
+
+    void send() {
+      ShardId coordinator = ShardId.of(Role.COORDINATOR, coordinatorShard);
+      loop.send(nodeId, Endpoint.COORDINATOR.getAddress(coordinator), this);
     }
 
     /** The stamp and the position cover every member, since neither ever falls (R39). */
@@ -50,16 +61,18 @@ final class VoteCollector {
   private final int shardCode;
   private final ParticipantStamp stamp;
   private final Dependencies dependencies;
+  private final Executor sendExecutor;
   private final int maxMessageBytes;
-  private final List<OpenVotes> votesByCoordinator = new ArrayList<>();
-  private final Runnable flusher = this::sendAll;
-  private boolean isFlushScheduled;
+  private @Nullable OpenVotes[] lastByCoordinator = {};
+  private List<OpenVotes> messages = new ArrayList<>();
 
-  VoteCollector(EventLoop loop, ShardId shard, ParticipantStamp stamp) {
+  /** At the end of an iteration, {@code sendExecutor} gets the task that sends its messages. */
+  VoteCollector(EventLoop loop, ShardId shard, ParticipantStamp stamp, Executor sendExecutor) {
     this.loop = loop;
     this.shardCode = shard.code();
     this.stamp = stamp;
     this.dependencies = stamp.getHostDependencies();
+    this.sendExecutor = sendExecutor;
     this.maxMessageBytes = loop.getLimit(MAX_MESSAGE_BYTES);
   }
 
@@ -70,17 +83,7 @@ final class VoteCollector {
         || voteToken.length() + branch.getResultBytes() > maxMessageBytes) {
       return false;
     }
-    while (branch.coordinatorShard() >= votesByCoordinator.size()) {
-      votesByCoordinator.add(new OpenVotes(votesByCoordinator.size()));
-    }
-    OpenVotes votes = votesByCoordinator.get(branch.coordinatorShard());
-    if (votes.nodeId != branch.coordinatorNodeId
-        || votes.term != branch.term()
-        || votes.members.size() >= maxMessageBytes) {
-      sendIfAny(votes);
-      votes.nodeId = branch.coordinatorNodeId;
-      votes.term = branch.term();
-    }
+    OpenVotes votes = getOrOpenMessage(branch);
     Votes.encodeMember(
         branch.sequence() - votes.lastSequence,
         branch.lockToken - votes.lastLockToken,
@@ -90,25 +93,33 @@ final class VoteCollector {
         votes.members);
     votes.lastSequence = branch.sequence();
     votes.lastLockToken = branch.lockToken;
-    if (!isFlushScheduled) {
-      isFlushScheduled = true;
-      loop.runAtIterationEnd(flusher);
-    }
     return true;
   }
 
-  private void sendAll() {
-    isFlushScheduled = false;
-    votesByCoordinator.forEach(this::sendIfAny);
+  private OpenVotes getOrOpenMessage(Branch branch) {
+    int coordinator = branch.coordinatorShard();
+    if (coordinator >= lastByCoordinator.length) {
+      lastByCoordinator = Arrays.copyOf(lastByCoordinator, coordinator + 1);
+    }
+    OpenVotes votes = lastByCoordinator[coordinator];
+    if (votes == null
+        || votes.nodeId != branch.coordinatorNodeId
+        || votes.term != branch.term()
+        || votes.members.size() >= maxMessageBytes) {
+      if (messages.isEmpty()) {
+        loop.runAtIterationEnd(this::closeMessages);
+      }
+      votes = new OpenVotes(branch);
+      messages.add(votes);
+      lastByCoordinator[coordinator] = votes;
+    }
+    return votes;
   }
 
-  private void sendIfAny(OpenVotes votes) {
-    if (votes.members.size() > 0) {
-      ShardId coordinator = ShardId.of(Role.COORDINATOR, votes.coordinatorShard);
-      loop.send(votes.nodeId, Endpoint.COORDINATOR.getAddress(coordinator), votes);
-      votes.members.truncate(0);
-      votes.lastSequence = 0;
-      votes.lastLockToken = 0;
-    }
+  private void closeMessages() {
+    List<OpenVotes> closed = messages;
+    messages = new ArrayList<>();
+    Arrays.fill(lastByCoordinator, null);
+    sendExecutor.execute(() -> closed.forEach(OpenVotes::send));
   }
 }

@@ -84,6 +84,9 @@ final class DocumentBranch extends Branch implements Runnable {
   /** The documents for which the prepare or the commit still waits. */
   int pendingWriteCount;
 
+  /** Whether a compare-and-set was reported that is only as durable as the host's log. */
+  boolean hasLoggedWrite;
+
   /** A commit or abort that waits until every CAS of the prepare has a known outcome. */
   @Nullable Runnable deferredResolution;
 
@@ -168,10 +171,6 @@ final class DocumentBranch extends Branch implements Runnable {
   /** Returns whether the request is a one-shot transaction that writes, or spans shards. */
   boolean isDistributedOneShot() {
     return isCommitting() && getRequestNumber() == 1 && isDistributed();
-  }
-
-  long getWaitDeadlineMs() {
-    return getLockDeadlineMs();
   }
 
   boolean hasWaiters() {

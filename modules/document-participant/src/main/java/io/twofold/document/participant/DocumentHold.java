@@ -6,8 +6,8 @@ import io.twofold.document.cold.ColdBody;
 import io.twofold.document.json.Draft;
 import io.twofold.document.json.EditCursor;
 import io.twofold.document.json.Patch;
-import io.twofold.document.store.Deferrable;
 import io.twofold.document.store.Document;
+import io.twofold.document.store.LoggedWriteCallback;
 import io.twofold.document.store.Preloadable;
 import io.twofold.document.store.index.IndexUpdate;
 import io.twofold.model.ShardId;
@@ -16,7 +16,6 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.lock.Hold;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * document is read, and it is the callback of a write's get and compare-and-sets.
  */
 final class DocumentHold extends Hold
-    implements Consumer<Document>, LongConsumer, Preloadable, Deferrable {
+    implements Consumer<Document>, LoggedWriteCallback, Preloadable {
   @SuppressWarnings("NullAway.Init") // DocumentAccess sets both before it returns the hold.
   DocumentBranch branch;
 
@@ -52,7 +51,7 @@ final class DocumentHold extends Hold
   /** Whether the draft has passed {@link PatchValidation} and may be replaced in a write group. */
   boolean isDraftValidated;
 
-  /** Whether an intent with {@link #intentPatch} is known to be durable. */
+  /** Whether an intent with {@link #intentPatch} is durable, or is in the host's log. */
   boolean isPrepared;
 
   /** Whether the compare-and-set in progress applies the intent, rather than writes it. */
@@ -133,13 +132,14 @@ final class DocumentHold extends Hold
   }
 
   @Override
-  public boolean isDeferrable() {
-    return isCommitting;
+  public long preload() {
+    return branch.preloadFields() + (isCommitting ? 0 : intentVersion + key.bytes().length);
   }
 
   @Override
-  public long preload() {
-    return branch.preloadFields() + intentVersion + key.bytes().length;
+  public void acceptLogged(long newVersion) {
+    branch.hasLoggedWrite = true;
+    accept(newVersion);
   }
 
   @Override

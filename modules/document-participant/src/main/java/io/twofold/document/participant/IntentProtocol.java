@@ -201,7 +201,12 @@ final class IntentProtocol {
       }
       needsConfirmation |= !hold.isPrepared;
     }
-    if (participant.access().checkNoForeignWrite(branch)) {
+    if (!participant.access().checkNoForeignWrite(branch)) {
+      return;
+    }
+    if (branch.hasLoggedWrite) {
+      branch.completePrepareInLog(needsConfirmation);
+    } else {
       branch.completePrepare(needsConfirmation);
     }
   }

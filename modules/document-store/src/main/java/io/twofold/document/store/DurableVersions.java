@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Reports written versions once they are durable, with one callback for several of a Raft entry.
  */
 final class DurableVersions {
-  private static final int BATCH_CAPACITY = 32;
+  private static final int BATCH_CAPACITY = 16;
 
   private final ReplicatedStore records;
   private @Nullable Batch openBatch;
@@ -19,9 +19,6 @@ final class DurableVersions {
     final long[] versions = new long[BATCH_CAPACITY];
     int size;
 
-    @SuppressWarnings("UnusedVariable") // See Preloadable.
-    long preloadChecksum;
-
     void add(LongConsumer callback, long version) {
       callbacks[size] = callback;
       versions[size++] = version;
@@ -29,9 +26,6 @@ final class DurableVersions {
 
     @Override
     public void run() {
-      for (int index = 0; index < size; index++) {
-        preloadChecksum += Preloadable.preloadIfSupported(callbacks[index]);
-      }
       for (int index = 0; index < size; index++) {
         callbacks[index].accept(versions[index]);
       }
@@ -44,8 +38,8 @@ final class DurableVersions {
 
   /** Adds a version whose records the caller has just written. */
   void add(LongConsumer callback, long version) {
-    if (callback instanceof Deferrable deferrable && deferrable.isDeferrable()) {
-      callback.accept(version);
+    if (callback instanceof LoggedWriteCallback logged) {
+      logged.acceptLogged(version);
       return;
     }
     Batch batch = openBatch;

@@ -50,8 +50,9 @@ final class DiskRecovery {
   private final ReplicaState state;
   private final Runnable resetRole;
   private final ProbeAnswers answers;
+  private final ResumeConditions conditions;
   private final RollbackCheck rollbackCheck;
-  private final Supplier<Inheritance> inheritance;
+
   private final Set<Integer> contactNodeIds = new TreeSet<>();
   private ReplicaStatus status = new Probing();
   private long nonce;
@@ -59,17 +60,15 @@ final class DiskRecovery {
   private long tickCount;
   private boolean isAwaitingRollbackCheck;
 
-  /** Whether a peer has lacked proof, so that the group does not count as new any more. */
-  private boolean hasBeenFrozen;
-
   private boolean isFirstCandidate;
 
   DiskRecovery(ReplicaState state, Supplier<Inheritance> inheritance, Runnable resetRole) {
     this.state = state;
     this.rollbackCheck = state.getRollbackCheck();
-    this.inheritance = inheritance;
+
     this.resetRole = resetRole;
     this.answers = new ProbeAnswers(state);
+    this.conditions = new ResumeConditions(state, answers, inheritance);
     state.recordIfOutdated();
     state.reportOpened(answers.findOtherVoters().isEmpty());
     if (trySalvage()) {
@@ -110,18 +109,8 @@ final class DiskRecovery {
         && state.isIncarnationRecovered()
         && state.isCommittedVoter()
         && state.getTermGaps().isEmpty()
-        && !isSyncMarkerRefuted()
+        && !conditions.isSyncMarkerRefuted()
         && state.findRollbackWaitReason(answers.findOtherVoters().isEmpty()) == null;
-  }
-
-  private boolean isSyncMarkerRefuted() {
-    return rollbackCheck.refutesSyncMarker() || hasMissedEpoch();
-  }
-
-  /** Returns whether the group has resumed in an epoch without this replica (R305). */
-  private boolean hasMissedEpoch() {
-    EpochCut cut = rollbackCheck.findLatestCut();
-    return cut != null && state.getTerm() <= cut.term();
   }
 
   void start() {
@@ -205,14 +194,17 @@ final class DiskRecovery {
   void reviewStatus() {
     boolean isRefuted =
         switch (status) {
-          case Active active -> active.isProbeWaived() ? isSyncMarkerRefuted() : hasMissedEpoch();
-          case CatchingUp _ -> hasMissedEpoch();
+          case Active active ->
+              active.isProbeWaived()
+                  ? conditions.isSyncMarkerRefuted()
+                  : conditions.hasMissedEpoch();
+          case CatchingUp _ -> conditions.hasMissedEpoch();
           default -> false;
         };
     if (isRefuted) {
       state.logWarning("the shard or the node has run on other disks; recovering from peers");
       resumeProbing();
-    } else if (status instanceof CommittingEpoch committing && isStartNamed()) {
+    } else if (status instanceof CommittingEpoch committing && conditions.isStartNamed()) {
       resumeInEpoch(committing.floor());
     } else if (isRecovering()
         // An only voter gets no reply, and learns that its group is new from the metadata (R21).
@@ -264,7 +256,7 @@ final class DiskRecovery {
 
   /** Handles a {@link Freeze} that was sent under the incarnations that this replica knows. */
   void onFreeze() {
-    hasBeenFrozen = true;
+    conditions.onFreeze();
     if (status instanceof Active || status instanceof CatchingUp) {
       state.logInfo("probing, because most voters cannot show that they have lost nothing");
       resumeProbing();
@@ -294,14 +286,14 @@ final class DiskRecovery {
         state.isEmpty(),
         state.listVoterSets(),
         reportsDiscardedLog ? state.getDiscardedPosition() : null,
-        isRecovering() && areEpochsEnabled() ? describeProgress() : null);
+        isRecovering() && conditions.areEpochsEnabled() ? describeProgress() : null);
   }
 
   private Progress describeProgress() {
     if (status instanceof CatchingUp(LogPosition floor)) {
       return new Progress(floor);
     }
-    return new Progress(isNewGroup() ? LogPosition.ORIGIN : null);
+    return new Progress(conditions.isNewGroup() ? LogPosition.ORIGIN : null);
   }
 
   @Nullable String getStallReason() {
@@ -328,68 +320,8 @@ final class DiskRecovery {
       return "waiting for nodes %s to confirm that this disk has lost nothing"
           .formatted(answers.findSilentVoters());
     }
-    String reason = findWaitReason(lacksProof());
+    String reason = conditions.findWaitReason(conditions.lacksProof(status));
     return reason != null ? reason : "waiting for a majority of the shard to recover";
-  }
-
-  private @Nullable String findWaitReason(boolean lacksProof) {
-    String reason = state.findRollbackWaitReason(answers.findOtherVoters().isEmpty());
-    if (reason == null && !state.getTermGaps().isEmpty()) {
-      reason =
-          "waiting for every member to confirm that the shard has lost nothing under release 0.7.0";
-    }
-    if (reason == null && lacksProof && !isStartNamed()) {
-      reason = findResumeWaitReason();
-    }
-    return reason != null || state.isCommittedVoter() ? reason : rollbackCheck.findJoinWaitReason();
-  }
-
-  private @Nullable String findResumeWaitReason() {
-    LogPosition floor = LogPosition.max(answers.findFloor(), state.getLastPosition());
-    String reason = rollbackCheck.findResumeWaitReason(floor, !areEpochsEnabled());
-    if (reason != null || !areEpochsEnabled()) {
-      return reason;
-    }
-    LogPosition newest = answers.findNewestPosition();
-    // Their checkpoints may return, with commits that a cut would have given up.
-    if (!newest.reaches(floor) && answers.isMajorityDamaged()) {
-      return "catching up from %s to %s before it can lead"
-          .formatted(state.getLastPosition(), floor);
-    }
-    // The inherited state counts as committed, and would arrive beyond the cut.
-    return newest.index() == 0 && inheritance.get() != Inheritance.NONE
-        ? "waiting for the state of the shard from which it is split"
-        : null;
-  }
-
-  private boolean areEpochsEnabled() {
-    return Feature.RESTART_EPOCHS.isEnabledAt(state.loop.getClusterVersion());
-  }
-
-  /** An undecided child has no entry and no vote to lose, however often it has started. */
-  private boolean isNewGroup() {
-    return (state.isEmpty() || inheritance.get() == Inheritance.UNDECIDED)
-        && !hasBeenFrozen
-        && state.mayGroupBeNew()
-        && rollbackCheck.findLatestCut() == null;
-  }
-
-  /** Returns whether the voters that have answered may all lack a commit of this group. */
-  private boolean lacksProof() {
-    return !isNewGroup()
-        && !isProvenOnlyVoter()
-        && !answers.hasProof(status instanceof CatchingUp(LogPosition floor) ? floor : null);
-  }
-
-  private boolean isProvenOnlyVoter() {
-    return answers.findOtherVoters().isEmpty()
-        && state.log.isProvenIntact()
-        && !isSyncMarkerRefuted();
-  }
-
-  private boolean isStartNamed() {
-    EpochCut cut = rollbackCheck.findLatestCut();
-    return cut != null && cut.startId() == state.getIncarnations().computeDigest();
   }
 
   /**
@@ -444,9 +376,9 @@ final class DiskRecovery {
 
   /** A lower floor gives up entries, which needs proof or an epoch like any other loss. */
   private void reviseFloor(LogPosition floor) {
-    if (!areEpochsEnabled() || !lacksProof()) {
+    if (!conditions.areEpochsEnabled() || !conditions.lacksProof(status)) {
       setFloor(answers.findFloor());
-    } else if (!answers.findNewestPosition().reaches(floor) && !isStartNamed()) {
+    } else if (!answers.findNewestPosition().reaches(floor) && !conditions.isStartNamed()) {
       resumeProbing();
     }
   }
@@ -471,16 +403,16 @@ final class DiskRecovery {
   }
 
   private void endProbeIfPermitted() {
-    boolean lacksProof = lacksProof();
+    boolean lacksProof = conditions.lacksProof(status);
     if (lacksProof) {
       rollbackCheck.onLogsCompared(answers.listLogEnds());
     }
-    if (findWaitReason(lacksProof) != null) {
+    if (conditions.findWaitReason(lacksProof) != null) {
       keepProbing();
-    } else if (isStartNamed()) {
+    } else if (conditions.isStartNamed()) {
       isFirstCandidate = answers.isFirstCandidate();
       resumeInEpoch(answers.findFloor());
-    } else if (lacksProof && areEpochsEnabled()) {
+    } else if (lacksProof && conditions.areEpochsEnabled()) {
       requestEpoch();
     } else {
       state.saveVote(answers.findHighestTerm(), HardState.VOTE_FORFEITED);

@@ -209,6 +209,89 @@ final class RestartEpochTest extends RecoverableCluster {
     assertThat(world.getCounter(REVOCATIONS)).isZero();
   }
 
+  /** R301. The nodes with the later copy of the metadata are down while the images resume. */
+  @Test
+  void copyOfALaterMetadataVersionRevokesTheEpoch() {
+    startCluster(StoreKind.ROWS);
+    cluster.waitUntilSettled();
+    List<Integer> imagedIds = List.of(0, 1, 2, 3, 4, 5);
+    List<Host.Image> images = takeImages(imagedIds);
+    cluster.changeSchema(new SchemaChange.CreateCollection("later"));
+    world.runFor(1_000);
+    stopAllNodes();
+    rebootOnImages(imagedIds, images);
+    assertThat(tryReadCounts(first)).containsExactly(0L);
+
+    startAllNodes();
+    world.runFor(2_000);
+
+    assertThat(tryReadCounts(first)).isEmpty();
+    assertThat(getNodeWarnings(getHost(0), getHost(0))).contains("metadata-0 has lost a commit");
+  }
+
+  /** R302. The leader would otherwise continue, without knowing that the shard needs an epoch. */
+  @Test
+  void recoveredLeaderOfAnUnprovenMajorityFreezes() {
+    startCluster(StoreKind.ROWS);
+    Host leader = getLeader(ShardId.METADATA);
+
+    cluster.hosts().subList(0, 3).stream()
+        .filter(host -> !host.equals(leader))
+        .forEach(host -> host.machine().restart(CrashMode.POWER_LOSS));
+    world.runFor(3_000);
+
+    assertThat(leader.machine().runtime().meters().counter(ADOPTIONS).count()).isEqualTo(1);
+
+    cluster.waitUntilSettled();
+  }
+
+  /** R303. The row's only record is a commit that was delayed from before the epoch. */
+  @Test
+  void messageOfAnEarlierEpochIsNotDelivered() {
+    startCluster(StoreKind.ROWS);
+    Tally document = createTallyInOtherStore();
+    world.runFor(1_000);
+    List<Integer> imagedIds = List.of(0, 1, 2, 3, 4, 5);
+    List<Host.Image> images = takeImages(imagedIds);
+    Interceptor commits =
+        network.hold(matchRequests(ParticipantRequest.Commit.class, document.shard()));
+    commit(first.increment(), document.increment());
+    // The document shard keeps its prepare, since it hears no coordinator shard.
+    Cancellable lostInquiries =
+        network.drop(
+            matchEndpoint(Endpoint.COORDINATOR, COORDINATOR)
+                .and(envelope -> envelope.senderNodeId() > 5));
+    rebootOnImages(imagedIds, images);
+    assertThat(tryReadCounts(first)).containsExactly(0L);
+
+    commits.release();
+    world.runFor(100);
+    lostInquiries.cancel();
+    world.runFor(5_000);
+
+    assertThat(tryReadCounts(first, document)).isNotEqualTo(List.of(0L, 1L));
+  }
+
+  /** R303. No other node has recorded the election, and one log cannot show a commit. */
+  @Test
+  void voterWithAnEntryOfAForgottenTermRevokesTheEpoch() {
+    startCluster(StoreKind.ROWS);
+    cluster.waitUntilSettled();
+    List<Host.Image> images = takeImages(ROW_IDS);
+    getLeader(first.shard()).machine().restart(CrashMode.PROCESS_KILL);
+    world.runFor(3_000);
+    stopAllNodes();
+    Host.Image current = getHost(3).takeImage();
+    startOnImages(ROW_IDS, images);
+    startAllNodes();
+    world.runFor(5_000);
+    assertThat(world.getCounter(REVOCATIONS)).isZero();
+
+    rebootOnImage(getHost(3), current);
+
+    assertThat(world.getCounter(REVOCATIONS)).isPositive();
+  }
+
   /** R304. Both sides have resumed from the same images, so neither shows that it is the later. */
   @Test
   void siblingsWithEqualCutsAreBothRevoked() {

@@ -227,6 +227,7 @@ public final class RestartMember {
       return;
     }
     isAdopting = true;
+    logger.info("disconnecting until the replicas have been compared with a new restart epoch");
     identity.presentRestartEpoch(
         offered.rootId(),
         "being adopted by node " + loop.nodeId(),

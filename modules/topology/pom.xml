@@ -13,6 +13,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.twofold</groupId>
       <artifactId>twofold-api</artifactId>
       <version>${project.version}</version>

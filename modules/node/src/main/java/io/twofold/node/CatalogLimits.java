@@ -7,10 +7,9 @@ import io.twofold.model.IndexSortTypes;
 import io.twofold.model.Limits;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TwofoldException;
-import java.util.Collections;
+import io.twofold.topology.metadata.CatalogBytes;
 import java.util.List;
 import java.util.Map;
-import java.util.WeakHashMap;
 import java.util.stream.Stream;
 
 /**
@@ -19,10 +18,6 @@ import java.util.stream.Stream;
  */
 public final class CatalogLimits {
   private static final int MAX_PENDING_BYTES = 64 << 10;
-
-  /** Each change is measured on an event loop, which must not encode megabytes of other tables. */
-  private static final Map<Catalog.Table, Integer> TABLE_SIZES =
-      Collections.synchronizedMap(new WeakHashMap<>());
 
   private CatalogLimits() {}
 
@@ -99,13 +94,6 @@ public final class CatalogLimits {
     Catalog withoutTables =
         new Catalog(catalog.version(), catalog.nextId(), Map.of(), catalog.collections());
     return SchemaProtos.toProto(withoutTables).getSerializedSize()
-        + catalog.tables().values().stream()
-            .mapToInt(table -> TABLE_SIZES.computeIfAbsent(table, CatalogLimits::computeTableSize))
-            .sum();
-  }
-
-  private static int computeTableSize(Catalog.Table table) {
-    return SchemaProtos.toProto(new Catalog(0, 0, Map.of(table.schema().name(), table), Map.of()))
-        .getSerializedSize();
+        + catalog.tables().values().stream().mapToInt(CatalogBytes::getTableSize).sum();
   }
 }

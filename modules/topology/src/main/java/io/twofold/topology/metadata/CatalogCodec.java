@@ -1,8 +1,6 @@
 package io.twofold.topology.metadata;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.twofold.api.SchemaProtos;
-import io.twofold.api.v1.Proto;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
@@ -12,7 +10,6 @@ import io.twofold.model.KeyType;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
-import io.twofold.model.SqlTraits;
 import io.twofold.model.TableIndexes;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Tiering;
@@ -20,6 +17,7 @@ import io.twofold.replication.ValueCodec;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
+import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -51,7 +49,7 @@ public final class CatalogCodec {
     int earlierFormat = shardMap == null ? FORMAT_VERSION : SHARD_MAP_FORMAT_VERSION;
     String coldUrl = catalog.tiering().url();
     boolean hasVersion8Definition =
-        IndexSortTypes.hasFurtherTypes(catalog) || SqlTraits.hasChangedDefaults(catalog);
+        IndexSortTypes.hasFurtherTypes(catalog) || CatalogBytes.hasChangedDefaults(catalog);
     boolean needsClusterVersion7 =
         hasVersion8Definition
             || coldUrl != null
@@ -66,7 +64,7 @@ public final class CatalogCodec {
         .writeByte(0)
         .writeByte(0)
         .writeByte(hasVersion8Definition ? VERSION_8_FORMAT_VERSION : format)
-        .writeBytes(SchemaProtos.toProto(catalog).toByteArray());
+        .writeBytes(CatalogBytes.encodeCatalog(catalog));
     if (isLaterFormat) {
       writer.writeBoolean(shardMap != null);
     }
@@ -124,7 +122,7 @@ public final class CatalogCodec {
               + VERSION_8_FORMAT_VERSION);
     }
     try {
-      Catalog catalog = SchemaProtos.fromProto(Proto.Catalog.parseFrom(reader.readBytes()));
+      Catalog catalog = CatalogBytes.decodeCatalog(reader.readBytes());
       if (formatVersion == SHARD_MAP_FORMAT_VERSION
           || (formatVersion >= VERSION_6_FORMAT_VERSION && reader.readBoolean())) {
         catalog = catalog.withShardMap(decodeShardMap(reader));
@@ -136,7 +134,7 @@ public final class CatalogCodec {
               || (formatVersion == VERSION_8_FORMAT_VERSION && reader.readBoolean())
           ? catalog.withTiering(decodeTiering(reader))
           : catalog;
-    } catch (InvalidProtocolBufferException e) {
+    } catch (IOException e) {
       throw new DecodingException("malformed catalog: " + e.getMessage());
     }
   }

@@ -2,6 +2,7 @@ package io.twofold.topology.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.api.SchemaProtos;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
@@ -13,6 +14,7 @@ import io.twofold.model.ShardMap;
 import io.twofold.model.TableSchema;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +60,32 @@ class CatalogCodecTest {
       assertThat(encodeCatalog(catalog)).startsWith(0, 0, 7);
       assertThat(CatalogCodec.decode(new ByteReader(encodeCatalog(catalog)))).isEqualTo(catalog);
     }
+  }
+
+  @Test
+  void cachedTablesGiveTheBytesOfTheProtobufMessage() throws IOException {
+    Catalog catalog = CATALOG;
+    for (SchemaChange change :
+        List.of(
+            createTable("vans"),
+            createTable("cars"),
+            new SchemaChange.AddIndex("vans", "by_id", List.of("id")),
+            new SchemaChange.DropTable("cars"),
+            createTable("cars"))) {
+      catalog = catalog.apply(change);
+      byte[] bytes = CatalogBytes.encodeCatalog(catalog);
+
+      assertThat(bytes).isEqualTo(SchemaProtos.toProto(catalog).toByteArray());
+      assertThat(CatalogBytes.decodeCatalog(bytes)).isEqualTo(catalog);
+      assertThat(CatalogBytes.decodeCatalog(bytes).tables())
+          .containsExactlyEntriesOf(catalog.tables());
+    }
+  }
+
+  private static SchemaChange createTable(String name) {
+    return new SchemaChange.CreateTable(
+        new TableSchema(
+            name, List.of("id"), List.of(), List.of(Column.of("id", ColumnType.INT64))));
   }
 
   private static byte[] encodeCatalog(Catalog catalog) {

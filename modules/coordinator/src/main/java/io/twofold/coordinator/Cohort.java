@@ -25,11 +25,6 @@ final class Cohort {
   /** The highest feed stamp that a participant has reported. */
   long participantStamp;
 
-  /** Both belong to the {@link CohortBarrier}. */
-  boolean hasBarrier;
-
-  int votedCount;
-
   /** Null for a member that has left. */
   private @Nullable Call[] calls;
 
@@ -107,10 +102,6 @@ final class Cohort {
 
   int getEndIndex(int member) {
     return endIndexes[member];
-  }
-
-  boolean hasAllVotes(int member) {
-    return awaitedCounts[member] == 0;
   }
 
   /** Counts a vote, and returns whether it is the member's last. */

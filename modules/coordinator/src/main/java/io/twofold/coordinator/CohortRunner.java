@@ -37,7 +37,6 @@ final class CohortRunner {
   private final Coordinator coordinator;
   private final EventLoop loop;
   private final CohortTable cohorts;
-  private final CohortBarrier barrier;
   private final int forcedPromotionInterval;
   private final Counter commitCounter;
   private final Counter promotionCounter;
@@ -52,7 +51,6 @@ final class CohortRunner {
     this.coordinator = coordinator;
     loop = coordinator.loop;
     cohorts = coordinator.table.cohorts;
-    barrier = new CohortBarrier(loop, cohorts, this::addVoted, this::decideVoted);
     waves = new Waves(coordinator, store);
     forcedPromotionInterval = loop.getLimit(FORCED_PROMOTION_INTERVAL);
     commitCounter =
@@ -81,9 +79,6 @@ final class CohortRunner {
     int startIndex = participants.count();
     participants.appendParts(work, AWAITED);
     long sequence = cohorts.addMember(cohort, call);
-    if (cohort.size() == 1) {
-      barrier.onCohortOpened(cohort);
-    }
 
     ExecuteBatcher batcher = coordinator.links.batcher;
     batcher.beginMember(sequence, work.catalogVersion(), cohort.startTimeMs, 0, false);
@@ -97,7 +92,7 @@ final class CohortRunner {
       batcher.addPart(
           shardCode,
           Mode.PREPARE,
-          cohort.hasBarrier || window.needsWaitReport(sendSequence),
+          window.needsWaitReport(sendSequence),
           timeoutMs,
           PartCursor.wrapCommands(work, participants.getPartOffset(index), commands));
     }
@@ -137,19 +132,11 @@ final class CohortRunner {
     coordinator.stageTimers.recordIfSampled(
         vote.sequence(), StageTimers.getVoteStage(vote.participant()), nowMs - cohort.sentAtMs);
     if (cohort.countVote(member)) {
-      if (cohort.hasBarrier) {
-        barrier.onMemberVoted(cohort);
-      } else {
-        addVoted(cohort, member);
-      }
+      votedCohorts.add(cohort);
+      votedMembers.add(member);
+      votedCalls.add(cohort.getCall(member));
     }
     return true;
-  }
-
-  private void addVoted(Cohort cohort, int member) {
-    votedCohorts.add(cohort);
-    votedMembers.add(member);
-    votedCalls.add(cohort.getCall(member));
   }
 
   /** Decides the members whose last votes {@link #tryAcceptVote} has taken. */
@@ -184,7 +171,6 @@ final class CohortRunner {
     OneShotTransaction transaction = new OneShotTransaction(coordinator, call, cohort, member);
     coordinator.writeGroups.recordLeadership(transaction);
     transaction.attempt.resumeMember(call, cohort, member);
-    barrier.onMemberPromoted(cohort, member, transaction.attempt);
     return transaction.attempt;
   }
 

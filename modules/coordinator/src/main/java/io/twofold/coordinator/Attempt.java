@@ -361,6 +361,13 @@ public final class Attempt implements AttemptRef {
   /** Sends the running step, which is admitted. */
   void execute() {
     admission = null;
+    if (stepCount == 1
+        && isLastStep
+        && probeRound == null
+        && !rounds.hasInheritedQueuePosition()
+        && transaction.tryContinueAsMember()) {
+      return;
+    }
     long nowMs = coordinator.loop.nowMs();
     participants.enlistParts(work);
     if (isLastStep && participants.hasFlagOnAny(WRITTEN)) {

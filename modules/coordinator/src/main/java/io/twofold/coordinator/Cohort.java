@@ -3,6 +3,7 @@ package io.twofold.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ final class Cohort {
   final long sentAtMs;
 
   /** The Unix time at {@link #sentAtMs}. */
-  final long startTimeMs;
+  final long sentAtUnixMs;
 
   /** The participants of all members, one member after the other. */
   final Enlistments participants;
@@ -32,19 +33,25 @@ final class Cohort {
   private int[] endIndexes;
 
   private int[] awaitedCounts;
+  private long[] startTimesMs;
+
+  /** The members that hold what {@link WriteGroups#tryLead} grants. */
+  private final BitSet keyLeaders = new BitSet();
+
   private int size;
   private int remainingCount;
   private long minDeadlineMs = Long.MAX_VALUE;
 
   /** The arrays start with the sizes that {@code previous} has needed. */
-  Cohort(long firstSequence, long sentAtMs, long startTimeMs, @Nullable Cohort previous) {
+  Cohort(long firstSequence, long sentAtMs, long sentAtUnixMs, @Nullable Cohort previous) {
     this.firstSequence = firstSequence;
     this.sentAtMs = sentAtMs;
-    this.startTimeMs = startTimeMs;
+    this.sentAtUnixMs = sentAtUnixMs;
     int capacity = previous == null ? 1 : previous.size + previous.size / 4;
     calls = new Call[capacity];
     endIndexes = new int[capacity];
     awaitedCounts = new int[capacity];
+    startTimesMs = new long[capacity];
     participants = new Enlistments(previous == null ? 0 : previous.participants.count());
   }
 
@@ -62,16 +69,18 @@ final class Cohort {
   }
 
   /** Adds a member whose participants are the latest of {@link #participants}. */
-  void addMember(Call call) {
+  void addMember(Call call, long startTimeMs, boolean leadsKeys) {
     if (size == calls.length) {
       int capacity = 2 * size + 2;
       calls = Arrays.copyOf(calls, capacity);
       endIndexes = Arrays.copyOf(endIndexes, capacity);
       awaitedCounts = Arrays.copyOf(awaitedCounts, capacity);
+      startTimesMs = Arrays.copyOf(startTimesMs, capacity);
     }
     calls[size] = call;
     endIndexes[size] = participants.count();
-    awaitedCounts[size] = participants.count() - getStartIndex(size);
+    startTimesMs[size] = startTimeMs;
+    keyLeaders.set(size, leadsKeys);
     minDeadlineMs = Math.min(minDeadlineMs, call.deadlineMs);
     size++;
     remainingCount++;
@@ -104,7 +113,26 @@ final class Cohort {
     return endIndexes[member];
   }
 
-  /** Counts a vote, and returns whether it is the member's last. */
+  /** Returns the Unix time at which a member's transaction started. */
+  long getStartTimeMs(int member) {
+    return startTimesMs[member];
+  }
+
+  boolean leadsKeys(int member) {
+    return keyLeaders.get(member);
+  }
+
+  boolean hasPostponedParts(int member) {
+    return participants.countFlagged(
+            Enlistments.POSTPONED, getStartIndex(member), getEndIndex(member))
+        > 0;
+  }
+
+  void countRequest(int member) {
+    awaitedCounts[member]++;
+  }
+
+  /** Counts a vote, and returns whether no other request of the member is unanswered. */
   boolean countVote(int member) {
     return --awaitedCounts[member] == 0;
   }

@@ -2,6 +2,7 @@ package io.twofold.coordinator;
 
 import static io.twofold.coordinator.Enlistments.AWAITED;
 import static io.twofold.coordinator.Enlistments.NOT_FOUND;
+import static io.twofold.coordinator.Enlistments.POSTPONED;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
@@ -63,45 +64,93 @@ final class CohortRunner {
             .register(meters);
   }
 
-  /** Starts an admitted call as a member, and returns false if it needs an {@link Attempt}. */
+  /** Starts a new call as a member, and returns false if it needs an {@link Attempt}. */
   boolean tryStart(Call call, CoordinatorRequest.OneShot request) {
     Work work = request.work();
-    if (!isPlainWrite(call, request)
-        || !canPrepareAll(work)
-        || coordinator.deadlockHistory.requiresOrder(work.getDocumentHash())
+    if (!canBeMember(call, request)
+        || coordinator.table.hasStartTime(call.keyHash)
+        || !StepAdmission.isReady(coordinator, work)
         || !coordinator.writeGroups.tryLead(work)) {
       return false;
     }
+    loop.recordStep(true);
+    startMember(call, coordinator.getWallClockMs(), true);
+    return true;
+  }
+
+  /** Returns whether the call's attempt needs one round, and nothing but votes from it. */
+  boolean canBeMember(Call call, CoordinatorRequest.OneShot request) {
+    Work work = request.work();
+    return call.key != null
+        && work.writes()
+        && call.getTrace() == null
+        && !request.isPreemptible()
+        && work.probeRequests().isEmpty()
+        && !work.isOmittedFromFeed()
+        && !FeedTemplate.isTemplate(work.feedWrites())
+        && coordinator.links.batcher.accepts(
+            Math.max(work.parts().length, work.feedWrites().length))
+        && writesOnEachShard(work);
+  }
+
+  /**
+   * Sends an admitted call that {@link #canBeMember}.
+   *
+   * @param leadsKeys whether it holds what {@link WriteGroups#tryLead} grants
+   */
+  void startMember(Call call, long startTimeMs, boolean leadsKeys) {
     coordinator.readScheduler.onMemberStarted();
+    Work work = call.getRequest().work();
     long nowMs = loop.nowMs();
     Cohort cohort = cohorts.openCohort(nowMs, coordinator.getWallClockMs());
-    Enlistments participants = cohort.participants;
-    int startIndex = participants.count();
-    participants.appendParts(work, AWAITED);
-    long sequence = cohorts.addMember(cohort, call);
-
-    ExecuteBatcher batcher = coordinator.links.batcher;
-    batcher.beginMember(sequence, work.catalogVersion(), cohort.startTimeMs, 0, false);
-    int timeoutMs = (int) (call.deadlineMs - nowMs);
-    ByteSlice commands = new ByteSlice();
-    for (int index = startIndex; index < participants.count(); index++) {
-      int shardCode = participants.getShardCode(index);
-      CreditWindow window = coordinator.credits.getWindow(shardCode);
-      int sendSequence = window.recordRequest(nowMs);
-      participants.setSendSequence(index, sendSequence);
-      batcher.addPart(
-          shardCode,
-          Mode.PREPARE,
-          window.needsWaitReport(sendSequence),
-          timeoutMs,
-          PartCursor.wrapCommands(work, participants.getPartOffset(index), commands));
+    cohort.participants.appendParts(work);
+    int member = cohorts.addMember(cohort, call, startTimeMs, leadsKeys);
+    boolean locksInOrder = coordinator.deadlockHistory.startAttempt(work.getDocumentHash());
+    if (sendParts(cohort, member, locksInOrder) == 0) {
+      sendParts(cohort, member, false);
     }
-    loop.recordStep(true);
-    coordinator.deadlockHistory.countAttempt();
     coordinator.preparedGauge.add(1);
     coordinator.stageTimers.recordIfSampled(
-        sequence, StageTimers.Stage.ADMISSION, nowMs - call.getArrivalTimeMs());
-    return true;
+        cohort.getSequence(member), StageTimers.Stage.ADMISSION, nowMs - call.getArrivalTimeMs());
+  }
+
+  /** Sends a member's unsent parts, and returns their number. */
+  private int sendParts(Cohort cohort, int member, boolean postponesDocuments) {
+    Call call = cohort.getCall(member);
+    Work work = call.getRequest().work();
+    long nowMs = loop.nowMs();
+    ExecuteBatcher batcher = coordinator.links.batcher;
+    batcher.beginMember(
+        cohort.getSequence(member),
+        work.catalogVersion(),
+        coordinator.getWallClockMs(),
+        cohort.getStartTimeMs(member),
+        (int) (nowMs - cohort.sentAtMs),
+        false);
+    int timeoutMs = (int) Math.max(1, call.deadlineMs - nowMs);
+    Enlistments participants = cohort.participants;
+    ByteSlice commands = new ByteSlice();
+    int sentCount = 0;
+    for (int index = cohort.getStartIndex(member); index < cohort.getEndIndex(member); index++) {
+      int shardCode = participants.getShardCode(index);
+      if (participants.hasFlag(index, POSTPONED)
+          && (!postponesDocuments || OneShotTransaction.isLockedBeforeDocuments(shardCode))) {
+        participants.setFlag(index, POSTPONED, false);
+        participants.setFlag(index, AWAITED, true);
+        cohort.countRequest(member);
+        CreditWindow window = coordinator.credits.getWindow(shardCode);
+        int sendSequence = window.recordRequest(nowMs);
+        participants.setSendSequence(index, sendSequence);
+        batcher.addPart(
+            shardCode,
+            Mode.PREPARE,
+            window.needsWaitReport(sendSequence),
+            timeoutMs,
+            PartCursor.wrapCommands(work, participants.getPartOffset(index), commands));
+        sentCount++;
+      }
+    }
+    return sentCount;
   }
 
   /**
@@ -139,7 +188,10 @@ final class CohortRunner {
     return true;
   }
 
-  /** Decides the members whose last votes {@link #tryAcceptVote} has taken. */
+  /**
+   * Decides the members whose last votes {@link #tryAcceptVote} has taken, or sends their postponed
+   * parts.
+   */
   void decideVoted() {
     if (votedCalls.isEmpty()) {
       return;
@@ -149,7 +201,9 @@ final class CohortRunner {
     for (int index = 0; index < votedCalls.size(); index++) {
       Cohort cohort = votedCohorts.get(index);
       int member = votedMembers.getInt(index);
-      if (canCommit(votedCalls.get(index))) {
+      if (cohort.hasPostponedParts(member)) {
+        sendParts(cohort, member, false);
+      } else if (canCommit(votedCalls.get(index))) {
         commitMember(cohort, member);
         commitCount++;
       } else {
@@ -169,7 +223,9 @@ final class CohortRunner {
   Attempt createAttempt(Call call, Cohort cohort, int member) {
     promotionCounter.increment();
     OneShotTransaction transaction = new OneShotTransaction(coordinator, call, cohort, member);
-    coordinator.writeGroups.recordLeadership(transaction);
+    if (cohort.leadsKeys(member)) {
+      coordinator.writeGroups.recordLeadership(transaction);
+    }
     transaction.attempt.resumeMember(call, cohort, member);
     return transaction.attempt;
   }
@@ -187,24 +243,9 @@ final class CohortRunner {
         });
   }
 
-  /** Returns whether the call's attempt needs one round, and nothing but votes from it. */
-  private boolean isPlainWrite(Call call, CoordinatorRequest.OneShot request) {
-    Work work = request.work();
-    return call.key != null
-        && work.writes()
-        && call.getTrace() == null
-        && !request.isPreemptible()
-        && work.probeRequests().isEmpty()
-        && !work.isOmittedFromFeed()
-        && !FeedTemplate.isTemplate(work.feedWrites())
-        && coordinator.links.batcher.accepts(
-            Math.max(work.parts().length, work.feedWrites().length))
-        && !coordinator.table.hasStartTime(call.keyHash);
-  }
-
-  private boolean canPrepareAll(Work work) {
+  private static boolean writesOnEachShard(Work work) {
     for (PartCursor part = new PartCursor(work); part.advance(); ) {
-      if (!part.writes() || !StepAdmission.isReady(coordinator, part)) {
+      if (!part.writes()) {
         return false;
       }
     }
@@ -236,7 +277,9 @@ final class CohortRunner {
     Call call = cohorts.removeMember(cohort, member);
     CoordinatorRequest.OneShot request = (CoordinatorRequest.OneShot) call.getRequest();
     Work work = request.work();
-    coordinator.writeGroups.endLeadership(work);
+    if (cohort.leadsKeys(member)) {
+      coordinator.writeGroups.endLeadership(work);
+    }
     long commitTimeMs = coordinator.decisionLog.computeCommitTimeMs(coordinator.getWallClockMs());
     long stamp =
         coordinator.feed.isEnabled()

@@ -76,11 +76,12 @@ final class CohortTable {
     return newest;
   }
 
-  /** Adds a member to the result of {@link #openCohort}, and returns its sequence. */
-  long addMember(Cohort cohort, Call call) {
-    cohort.addMember(call);
+  /** Adds a member to the result of {@link #openCohort}, and returns its index. */
+  int addMember(Cohort cohort, Call call, long startTimeMs, boolean leadsKeys) {
+    cohort.addMember(call, startTimeMs, leadsKeys);
     memberCount++;
-    return nextSequence++;
+    nextSequence++;
+    return cohort.size() - 1;
   }
 
   /** Returns the cohort that still has a member with {@code sequence}, or null. */

@@ -52,18 +52,9 @@ final class DeadlockHistory {
     recordDeadlock(key);
   }
 
-  /** Counts an attempt, and returns whether it {@link #requiresOrder}. */
+  /** Counts an attempt, and returns whether it must lock its rows before its documents. */
   boolean startAttempt(int key) {
-    countAttempt();
-    return requiresOrder(key);
-  }
-
-  void countAttempt() {
     deadlockScore = Math.max(0, deadlockScore - 1);
-  }
-
-  /** Returns whether an attempt must lock its rows before its documents. */
-  boolean requiresOrder(int key) {
     return loop.nowMs() < generalOrderEndMs || hasRecentDeadlock(key);
   }
 

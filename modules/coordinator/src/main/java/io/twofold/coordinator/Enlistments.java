@@ -88,12 +88,12 @@ public final class Enlistments {
     }
   }
 
-  /** Adds the participants of a further attempt of a cohort, each with {@code flags}. */
-  void appendParts(Work work, int flags) {
+  /** Adds the participants of a further attempt of a cohort, none of which has its request yet. */
+  void appendParts(Work work) {
     for (PartCursor part = new PartCursor(work); part.advance(); ) {
       int index = add(part.shardCode());
       setInt(index, PART_OFFSET, part.offset());
-      setFlag(index, part.writes() ? flags | WRITTEN : flags, true);
+      setFlag(index, part.writes() ? POSTPONED | WRITTEN : POSTPONED, true);
     }
   }
 

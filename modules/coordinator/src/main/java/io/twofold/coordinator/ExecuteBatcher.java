@@ -61,8 +61,9 @@ final class ExecuteBatcher {
   private long sequence;
 
   private long catalogVersion;
-  private long stepStartTimeMs;
+  private long wallClockMs;
   private long ageMs;
+  private int stepAgeMs;
   private boolean isGroup;
 
   /** {@code sender} takes a message and its participant's shard code. */
@@ -83,15 +84,22 @@ final class ExecuteBatcher {
   /**
    * Describes the attempt of the following {@link #addPart} calls.
    *
-   * @param stepStartTimeMs the present Unix time, which changes only with the loop's clock
-   * @param ageMs the time since the transaction's start
+   * @param wallClockMs the present Unix time, which changes only with the loop's clock
+   * @param startTimeMs the Unix time of the transaction's start
+   * @param stepAgeMs the time since the step was sent to its first participants
    */
   void beginMember(
-      long sequence, long catalogVersion, long stepStartTimeMs, long ageMs, boolean isGroup) {
+      long sequence,
+      long catalogVersion,
+      long wallClockMs,
+      long startTimeMs,
+      int stepAgeMs,
+      boolean isGroup) {
     this.sequence = sequence;
     this.catalogVersion = catalogVersion;
-    this.stepStartTimeMs = stepStartTimeMs;
-    this.ageMs = ageMs;
+    this.wallClockMs = wallClockMs;
+    this.ageMs = wallClockMs - startTimeMs;
+    this.stepAgeMs = stepAgeMs;
     this.isGroup = isGroup;
   }
 
@@ -100,7 +108,14 @@ final class ExecuteBatcher {
     Batch batch = openBatch(shardCode);
     ByteWriter writer = batch.bytes;
     ExecuteBatch.encodeMember(
-        sequence - batch.lastSequence, mode, isWaitReported, isGroup, timeoutMs, ageMs, writer);
+        sequence - batch.lastSequence,
+        mode,
+        isWaitReported,
+        isGroup,
+        timeoutMs,
+        ageMs,
+        stepAgeMs,
+        writer);
 
     writer.writeBytes(commands);
     batch.lastSequence = sequence;
@@ -135,7 +150,7 @@ final class ExecuteBatcher {
       batch.sendTimeMs = nowMs;
       batch.lastSequence = 0;
       ExecuteBatch.encodeHeader(
-          coordinatorShard, term, catalogVersion, nowMs, stepStartTimeMs, batch.bytes);
+          coordinatorShard, term, catalogVersion, nowMs, wallClockMs, batch.bytes);
       if (usedBatches.isEmpty()) {
         loop.runAtIterationEnd(flusher);
       }

@@ -69,7 +69,7 @@ final class OneShotTransaction extends Transaction {
 
   /** Creates the transaction of a promoted member. */
   OneShotTransaction(Coordinator coordinator, Call call, Cohort cohort, int member) {
-    this(coordinator, call, cohort.startTimeMs, cohort.getSequence(member));
+    this(coordinator, call, cohort.getStartTimeMs(member), cohort.getSequence(member));
   }
 
   private OneShotTransaction(Coordinator coordinator, Call call, long startTimeMs, long sequence) {
@@ -234,7 +234,35 @@ final class OneShotTransaction extends Transaction {
   boolean isLockedFirst(int shardCode) {
     return isRowGroupRunning()
         ? shardCode == work.getRowShardCode(groupKey)
-        : ShardId.fromCode(shardCode).role() != Role.DOCUMENT;
+        : isLockedBeforeDocuments(shardCode);
+  }
+
+  /** Returns whether a single transaction that locks in order starts with the shard. */
+  static boolean isLockedBeforeDocuments(int shardCode) {
+    return ShardId.fromCode(shardCode).role() != Role.DOCUMENT;
+  }
+
+  /** A member has none of the state that a group, a rerun or a waiting call leaves behind. */
+  @Override
+  boolean tryContinueAsMember() {
+    Call call = requireNonNull(activeCall);
+    boolean leadsKeys = isGroupLeader || leadsAllRows;
+    if (group != null
+        || retryCount > 0
+        || isRowMember
+        || hasGroupTimedOutOnRow
+        || hasWaitingCalls()
+        || (leadsKeys && !WriteGroups.leadsAllKeys(this))
+        || !coordinator.cohortRunner.canBeMember(call, request)) {
+      return false;
+    }
+    isGroupLeader = false;
+    leadsAllRows = false;
+    activeCall = null;
+    discardAttempt();
+    end();
+    coordinator.cohortRunner.startMember(call, startTimeMs, leadsKeys);
+    return true;
   }
 
   @Override

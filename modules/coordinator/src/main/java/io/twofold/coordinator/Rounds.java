@@ -71,6 +71,10 @@ final class Rounds {
     inheritedQueueTimeMs = replaced.getQueueTimeMs() + offsetMs;
   }
 
+  boolean hasInheritedQueuePosition() {
+    return inheritedQueueTimeMs != Long.MAX_VALUE;
+  }
+
   private long getQueueTimeMs() {
     return Math.min(inheritedQueueTimeMs, stepStartLoopTimeMs);
   }
@@ -87,7 +91,7 @@ final class Rounds {
     awaitedCount = participants.countFlagged(AWAITED, 0, participants.count());
     sentAtMs = cohort.sentAtMs;
     stepStartLoopTimeMs = cohort.sentAtMs;
-    stepStartTimeMs = cohort.startTimeMs;
+    stepStartTimeMs = cohort.sentAtUnixMs;
   }
 
   /** Sends the next request to each participant that takes part, unless it is postponed. */
@@ -108,10 +112,11 @@ final class Rounds {
 
   void sendPostponedRequests() {
     restartMonitor();
+    boolean isBatched = beginBatchMember();
     for (int index = 0; index < participants.count(); index++) {
       if (participants.hasFlag(index, POSTPONED)) {
         participants.setFlag(index, POSTPONED, false);
-        sendRequest(index, false);
+        sendRequest(index, isBatched);
       }
     }
   }
@@ -188,15 +193,16 @@ final class Rounds {
     if (requestNumber > 1
         || !transaction.isCommitting()
         || transaction.isPreemptible()
-        || getQueueTimeMs() != stepStartLoopTimeMs) {
+        || hasInheritedQueuePosition()) {
       return false;
     }
     ExecuteBatcher batcher = coordinator.links.batcher;
     batcher.beginMember(
         attempt.sequence(),
         attempt.getCatalogVersion(),
-        stepStartTimeMs,
-        stepStartTimeMs - transaction.startTimeMs,
+        coordinator.getWallClockMs(),
+        transaction.startTimeMs,
+        (int) (coordinator.loop.nowMs() - stepStartLoopTimeMs),
         transaction.isGroupRunning());
     return true;
   }

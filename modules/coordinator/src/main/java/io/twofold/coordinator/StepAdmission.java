@@ -32,16 +32,12 @@ final class StepAdmission implements CreditGate.Waiter {
   /** Returns whether each shard of {@code work} has a leader and credit. */
   static boolean isReady(Coordinator coordinator, Work work) {
     for (PartCursor part = new PartCursor(work); part.advance(); ) {
-      if (!isReady(coordinator, part)) {
+      if (coordinator.links.getAvailability(part.shardCode()) != Availability.AVAILABLE
+          || !coordinator.credits.getWindow(part.shardCode()).hasCredit(part.writes())) {
         return false;
       }
     }
     return true;
-  }
-
-  static boolean isReady(Coordinator coordinator, PartCursor part) {
-    return coordinator.links.getAvailability(part.shardCode()) == Availability.AVAILABLE
-        && coordinator.credits.getWindow(part.shardCode()).hasCredit(part.writes());
   }
 
   @Override

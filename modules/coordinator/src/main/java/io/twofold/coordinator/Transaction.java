@@ -174,7 +174,19 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
   /** Called in the loop callback that logs the commit, whose writes are atomic. */
   void onCommitLogged(long commitTimeMs) {}
 
-  /** Called once the transaction is decided or refused. */
+  /**
+   * Ends the transaction, whose only step is admitted and unsent, if a member of a cohort can take
+   * over its call and its id (R201).
+   */
+  boolean tryContinueAsMember() {
+    return false;
+  }
+
+  final boolean hasWaitingCalls() {
+    return waitingCalls != null;
+  }
+
+  /** Called once the transaction is decided, refused or replaced by a member. */
   void onEnded() {}
 
   void onTick() {
@@ -396,7 +408,7 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     return true;
   }
 
-  private void end() {
+  final void end() {
     Invariants.check(!hasEnded, "a transaction ends once");
     hasEnded = true;
     coordinator.table.releaseId(this);

@@ -134,6 +134,14 @@ final class WriteGroups {
     }
   }
 
+  /** Returns whether a transaction holds exactly what {@link #tryLead} grants. */
+  static boolean leadsAllKeys(OneShotTransaction transaction) {
+    Work work = transaction.getWork();
+    return transaction.isGroupLeader
+        && transaction.groupKey == getFirstKey(work)
+        && transaction.leadsAllRows == (work.rowKeys().length > 0);
+  }
+
   /** Ends what {@link #tryLead} has granted to a member of a cohort. */
   void endLeadership(Work work) {
     if (hasKeys(work)) {

@@ -311,6 +311,7 @@ final class RowShardFixture implements ShardRouter {
           false,
           60_000,
           -id.sequence(),
+          0,
           batchMembers);
       batchMembers.writeBytes(Command.encodeList(bindCommands(stepOperations)));
       lastMemberSequence = id.sequence();

@@ -52,6 +52,7 @@ public final class ExecuteBatch extends Execute {
    *
    * @param sequenceDelta its sequence number less that of the previous member, if any
    * @param ageMs the header's {@code stepStartTimeMs} less the transaction's start time
+   * @param stepAgeMs how long the member's step has run on other shards
    */
   public static ByteWriter encodeMember(
       long sequenceDelta,
@@ -60,13 +61,15 @@ public final class ExecuteBatch extends Execute {
       boolean isGroup,
       int timeoutMs,
       long ageMs,
+      int stepAgeMs,
       ByteWriter writer) {
     return writer
         .writeSignedVarint(sequenceDelta)
         .writeByte(
             mode.ordinal() | (isWaitReported ? IS_WAIT_REPORTED : 0) | (isGroup ? IS_GROUP : 0))
         .writeVarint(timeoutMs)
-        .writeSignedVarint(ageMs);
+        .writeSignedVarint(ageMs)
+        .writeVarint(stepAgeMs);
   }
 
   @Override
@@ -89,6 +92,7 @@ public final class ExecuteBatch extends Execute {
         isGroup,
         timeoutMs,
         stepStartTimeMs - startTimeMs,
+        stepAgeMs,
         writer);
     writer
         .writeBytes(commands)
@@ -122,6 +126,7 @@ public final class ExecuteBatch extends Execute {
     timeoutMs = laterMembers.readVarintAsInt();
     startTimeMs = stepStartTimeMs - laterMembers.readSignedVarint();
 
+    stepAgeMs = laterMembers.readVarintAsInt();
     laterMembers.readBytes(commands);
   }
 }

@@ -49,6 +49,10 @@ public sealed interface ParticipantRequest extends AttemptMessage {
     int earlierWaitMs;
     boolean isGroup;
     boolean isWaitReported;
+
+    /** By how much a member's step precedes the {@link #stepStartTimeMs} of its batch. */
+    int stepAgeMs;
+
     List<ShardId> otherVoters = List.of();
 
     /** Whether {@link #commands} outlives the handler of this message. */

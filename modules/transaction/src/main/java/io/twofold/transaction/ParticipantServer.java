@@ -263,7 +263,11 @@ public final class ParticipantServer<A extends Branch> implements Drainable {
       if (startsLaterWindow(index++) && message instanceof ExecuteBatch batch) {
         preloader.preloadWindow(batch);
       }
-      onMember(senderNodeId, message, stepStartTimeMs, message.timeoutMs() - delayMs);
+      onMember(
+          senderNodeId,
+          message,
+          stepStartTimeMs - message.stepAgeMs,
+          message.timeoutMs() - delayMs);
     } while (message.advance());
   }
 

@@ -111,6 +111,25 @@ final class CohortTest extends ScriptedCluster {
   }
 
   @Test
+  void waitersForCreditBecomeMembersAndKeepTheirIds() {
+    startCluster(StoreKind.ROWS, "admission_window=8");
+    Interceptor requests = network.hold(matchRequests(Execute.class, second.shard()));
+    long commitCount = world.getCounter(COMMITS);
+    List<CompletableFuture<Reply>> replies = submitCohort(_ -> second.increment());
+    waitUntilCaptured(requests);
+    assertThat(createInquiries(requests.messages().getFirst())).hasSizeLessThan(COUNT / 2);
+    CompletableFuture<Reply> copy = submitMember(COUNT - 1, LONG_TIMEOUT_MS, second.increment());
+    world.runFor(HEALTHY_COMMIT_MS);
+
+    requests.release();
+
+    assertAllHaveStatus(replies, Status.COMMITTED);
+    assertThat(waitFor(copy).duplicate()).isTrue();
+    assertThat(world.getCounter(COMMITS) - commitCount).isEqualTo(COUNT - 1);
+    assertThat(readCounts(first, second)).containsOnly((long) COUNT);
+  }
+
+  @Test
   void rejectionAndLockWaitOfMembersCostTheOthersNothing() {
     startCluster(StoreKind.ROWS);
     Tally locked = createTally(second.shard());

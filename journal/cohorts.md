@@ -72,6 +72,20 @@ Sending the `Confirm` with the batch is not enough: a follower answers a new rea
 
 **Sampling profilers are biased under ticks.** CPU timers fire on the kernel's 4 ms tick, which is locked in phase with a tick of 8 ms. A profile had 6.7 µs for loops that used 9.9, and nearly missed the start of each burst. The tables use `schedstat`.
 
+## Waves against exclusion
+
+The other design decides a whole cohort at once. After twice the average time to a member's last vote, and 10 to 70 ms, it aborts the members that lack a vote and runs them again alone.
+A member that waits for a lock leaves at once. It is the commit "Try deciding whole cohorts, with exclusion after an adaptive timeout". Both ran 40,000/s on 14 cores, without the 2 ms of a wave.
+
+| | Waves | Exclusion |
+|---|--:|--:|
+| 18 nodes under a replayed trace of CPU steal, in eight turns of 3 s each: median p50 and p99 of a second | 18; 79 ms | 26; 100 ms |
+| CPU time in that run | 168 µs | 176 µs |
+| `failover`, a paused document node, one run each: p50 and p99 of the fault's second | 68; 614 ms | 119; 522 ms |
+| p99 of the second of its return | 56 ms | 169 ms |
+
+The first 8 s of the steal run were overloaded in both designs, while the JIT compiled. Waves won everywhere except in the p99 of the fault's second, which is the election's. They also need no timeout to tune.
+
 ## Mutations
 
 Each was run against the scripted tests, and against 20 simulator seeds.

@@ -41,6 +41,9 @@ public final class DocumentView implements ShardView {
   private final Selection selection;
   private @Nullable NavigableMap<ByteKey, byte[]> attachments;
 
+  /** Whether the last page had a cold document. */
+  private boolean isAmongColdHeads;
+
   /** Decides from a head alone. A document that it rejects has an empty body record. */
   public interface Selection {
     boolean includes(ByteKey key, long writeTimeMs);
@@ -71,13 +74,13 @@ public final class DocumentView implements ShardView {
     switch (keyspace) {
       case ATTACHMENT_KEYSPACE ->
           loadAttachments(all -> onPage.accept(toPage(all, query)), onFailure);
-      case BODY_KEYSPACE ->
-          stored.scan(
-              query,
-              page ->
-                  resolveRelocation(
-                      page, bodies -> joinHeads(query, bodies, onPage, onFailure), onFailure),
-              onFailure);
+      case BODY_KEYSPACE -> {
+        if (isAmongColdHeads && query.maxCount() > 1) {
+          scanBodiesOfNextHeads(query, onPage, onFailure);
+        } else {
+          scanBodies(query, onPage, onFailure);
+        }
+      }
       default -> stored.scan(query, onPage, onFailure);
     }
   }
@@ -90,6 +93,49 @@ public final class DocumentView implements ShardView {
   @Override
   public void close() {
     stored.close();
+  }
+
+  private void scanBodies(
+      Query query, Consumer<ShardView.Page> onPage, Consumer<String> onFailure) {
+    stored.scan(
+        query,
+        page ->
+            resolveRelocation(
+                page, bodies -> joinHeads(query, bodies, onPage, onFailure), onFailure),
+        onFailure);
+  }
+
+  /**
+   * Ends the range at the heads of one page. Otherwise each page of cold documents would search the
+   * rest of the shard, with the deleted records of all moved bodies.
+   */
+  private void scanBodiesOfNextHeads(
+      Query query, Consumer<ShardView.Page> onPage, Consumer<String> onFailure) {
+    stored.scan(
+        toHeadQuery(query.fromKey(), query.toKey(), Math.min(query.maxCount(), COLD_HEAD_COUNT)),
+        heads -> {
+          if (!heads.hasMore()) {
+            scanBodies(query, onPage, onFailure);
+            return;
+          }
+          byte[] lastKey =
+              toRecordKey(BODY_KEYSPACE, toDocumentKey(heads.entries().getLast().key()));
+          scanBodies(
+              new Query(
+                  query.fromKey(),
+                  Query.ofKey(lastKey).toKey(),
+                  false,
+                  query.maxCount(),
+                  query.maxBytes()),
+              page -> onPage.accept(new ShardView.Page(page.entries(), true)),
+              onFailure);
+        },
+        onFailure);
+  }
+
+  private static Query toHeadQuery(byte[] fromBodyKey, byte[] toBodyKey, int maxCount) {
+    return new Query(
+        toHeadBound(fromBodyKey), toHeadBound(toBodyKey), false, maxCount, Integer.MAX_VALUE);
   }
 
   /** Ends a page with its first relocated body, if it has one. */
@@ -136,8 +182,7 @@ public final class DocumentView implements ShardView {
         bodies.hasMore() ? Query.ofKey(bodies.entries().getLast().key()).toKey() : query.toKey();
     int maxCount = Math.min(query.maxCount(), records.size() + COLD_HEAD_COUNT);
     stored.scan(
-        new Query(
-            toHeadBound(query.fromKey()), toHeadBound(toKey), false, maxCount, Integer.MAX_VALUE),
+        toHeadQuery(query.fromKey(), toKey, maxCount),
         page -> {
           SequencedMap<ByteKey, Head> heads = decodeHeads(page, query.maxBytes());
           boolean hasMore =
@@ -162,10 +207,12 @@ public final class DocumentView implements ShardView {
     PathCache paths = new PathCache();
     long byteCount = 0;
     boolean hasColdHead = false;
+    isAmongColdHeads = false;
     for (Entry entry : page.entries()) {
       Head head = new Head();
       head.decode(new ByteReader(entry.value()), paths);
       ByteKey key = toDocumentKey(entry.key());
+      isAmongColdHeads |= head.cold != null;
       if (!selection.includes(key, head.writeTimeMs)) {
         head.clear();
       }

@@ -16,6 +16,7 @@ It has one process for each shard. With Raft, these questions remained:
 | How are revoked nodes salvaged? | They keep their epoch, and then never reach the node with the record. | They suspend their replicas, forget all leaders, and present the epoch of the others. |
 | Can the stored epoch be older than the log? | One file. With a lost or restored volume, the log's positions would revoke a correct epoch. | One copy on each volume. |
 | What about a split's child? | It asks like any shard. Its inherited position arrives beyond the cut, and without a request it never became ready: 8 of 300 seeds. | An undecided child is a new group, and a decided one asks only once a voter has inherited. |
+| Which shards show that a directory of only replicas is an older copy? | All that the metadata places there alone. The source of a move ends at the handover, so a power loss stopped every shard of its node, as a simulator seed showed. | Only those whose logs name no other voter. |
 | May a replica with a lost checkpoint ask? | Never, since its floor passes the cut. Groups of two then waited for ever: 4 of 600 seeds of `RandomFaultTest`. | It asks unless most voters are damaged. |
 
 ## The time of a power loss

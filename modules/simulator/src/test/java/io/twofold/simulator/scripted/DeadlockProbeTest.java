@@ -230,7 +230,7 @@ final class DeadlockProbeTest extends ScriptedCluster {
     startCoordinatorShards(StoreKind.ROWS);
     int layerCount = 15;
     List<Tally> rows =
-        Stream.generate(() -> createTally(first.shard())).limit(2 * layerCount).toList();
+        Stream.generate(() -> createTally(first.shard())).limit(2L * layerCount).toList();
     List<String> handles = new ArrayList<>();
     for (int index = 0; index < rows.size(); index++) {
       handles.add(beginOn(index, rows.get(index).read(), rows.get(index ^ 1).read()));

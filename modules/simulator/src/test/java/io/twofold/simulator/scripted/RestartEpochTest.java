@@ -6,13 +6,16 @@ import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static io.twofold.simulator.scripted.Messages.matchResponses;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.model.ClusterChange;
 import io.twofold.model.Reply;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
+import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Cancellable;
 import io.twofold.simulation.CrashMode;
+import io.twofold.simulation.Envelope;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
 import io.twofold.transaction.ParticipantRequest;
@@ -77,6 +80,35 @@ final class RestartEpochTest extends RecoverableCluster {
 
     assertThat(readCounts(first)).containsExactly(1L);
     assertThat(world.getCounter(ADOPTIONS)).isZero();
+  }
+
+  /**
+   * The source's log ends at the handover, while the metadata still names it as the only replica.
+   */
+  @Test
+  void powerLossDuringTheMoveOfAnOnlyReplicaNeedsNoOperator() {
+    replicationFactor = 1;
+    nodeRoles = List.of(ALL_ROLES);
+    startCluster(StoreKind.ROWS);
+    Tally document = createTallyInOtherStore();
+    Host target = cluster.startJoiningHost(List.of(Role.ROW));
+    waitFor(
+        getService()
+            .changeCluster(new ClusterChange.AddNodes(List.of(target.config().toNewNode()))));
+    Cancellable lostReports =
+        network.drop(
+            matchEndpoint(Endpoint.METADATA, ShardId.METADATA)
+                .and(envelope -> envelope.senderNodeId() != 0 && isProposal(envelope)));
+    world.runFor(15_000);
+    assertThat(List.of(getLeader(first.shard()), getLeader(second.shard()))).contains(target);
+    commit(first.increment(), second.increment(), document.increment());
+
+    stopAllNodes();
+    lostReports.cancel();
+    startAllNodes();
+    world.runFor(5_000);
+
+    assertThat(tryReadCounts(first, second, document)).containsExactly(1L, 1L, 1L);
   }
 
   @Test
@@ -373,6 +405,13 @@ final class RestartEpochTest extends RecoverableCluster {
 
     cluster.waitUntilSettled();
     assertThat(world.getCounter(REVOCATIONS)).isZero();
+  }
+
+  private static boolean isProposal(Envelope metadataRequest) {
+    ByteReader reader = metadataRequest.openReader();
+    reader.readVarint();
+    reader.readLong();
+    return reader.readBoolean();
   }
 
   private List<Host.Image> takeImages(List<Integer> nodeIds) {

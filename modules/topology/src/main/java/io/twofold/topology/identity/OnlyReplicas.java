@@ -1,13 +1,14 @@
 package io.twofold.topology.identity;
 
 import io.twofold.model.ShardId;
-import io.twofold.raft.LogPosition;
 import io.twofold.raft.ReplicaStatus;
+import io.twofold.raft.RollbackCheck.StoredReplica;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.restart.RestartEpochs;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,15 +20,15 @@ import org.jspecify.annotations.Nullable;
 final class OnlyReplicas {
   private final int nodeId;
   private final RestartEpochs epochs;
-  private final Map<ShardId, LogPosition> logEnds = new ConcurrentHashMap<>();
+  private final Map<ShardId, StoredReplica> openedReplicas = new ConcurrentHashMap<>();
 
   OnlyReplicas(int nodeId, RestartEpochs epochs) {
     this.nodeId = nodeId;
     this.epochs = epochs;
   }
 
-  void recordLogEnd(ShardId shard, LogPosition last) {
-    logEnds.put(shard, last);
+  void recordReplica(ShardId shard, StoredReplica replica) {
+    openedReplicas.put(shard, replica);
   }
 
   /** Describes a known commit that one of these replicas lacks, or returns null. */
@@ -37,10 +38,12 @@ final class OnlyReplicas {
       return null;
     }
     for (ShardId shard : shards) {
-      LogPosition last = logEnds.get(shard);
+      StoredReplica replica = openedReplicas.get(shard);
       // The child of a split gets its first position from its parent.
       String loss =
-          last == null || last.index() == 0 ? null : epochs.getSurvey().findLoss(shard, last);
+          replica == null || replica.last().index() == 0
+              ? null
+              : epochs.getSurvey().findLoss(shard, replica.last());
       if (loss != null) {
         return "for %s, %s".formatted(shard, loss);
       }
@@ -70,9 +73,13 @@ final class OnlyReplicas {
         : "the move waits until this data directory serves " + shards.getFirst();
   }
 
+  /** Omits a shard whose move has added a voter, which may have committed without this node. */
   private List<ShardId> listShards(ClusterMetadata metadata) {
     return metadata.placement().keySet().stream()
         .filter(shard -> metadata.getReplicas(shard).equals(List.of(nodeId)))
+        .filter(
+            shard ->
+                Stream.ofNullable(openedReplicas.get(shard)).allMatch(StoredReplica::isOnlyVoter))
         .toList();
   }
 

@@ -199,7 +199,7 @@ public final class ReplicaBootstrap {
 
     @Override
     public void onOpened(StoredReplica replica) {
-      onlyReplicas.recordLogEnd(shard, replica.last());
+      onlyReplicas.recordReplica(shard, replica);
     }
 
     @Override
@@ -229,7 +229,7 @@ public final class ReplicaBootstrap {
     @Override
     public @Nullable String findWaitReason(StoredReplica replica) {
       isOnlyVoter = replica.isOnlyVoter();
-      onlyReplicas.recordLogEnd(shard, replica.last());
+      onlyReplicas.recordReplica(shard, replica);
       String stopReason = findStopReason();
       return stopReason != null
           ? stopReason

@@ -108,3 +108,7 @@ Each was run against the scripted tests, and against 20 simulator seeds.
 | R204: a decided member is presumed aborted | `CohortTest` | 0 |
 
 `OverloadGoodputTest` slowed a participant by 5 ms for each message, which batches defeated. It now charges that for each member.
+
+Its case for the `coordinator` placement then lost half of its goodput with 2 of 6 seeds, and with none without batches. A credit probe passes the participant, but not the queue of its remote store.
+A window's requests go through that queue together, so no reply arrives for 200 ms, and each probe releases another window: 367 requests were awaited under a limit of 45.
+`RemoteDocumentStore` now reports congestion while 64 calls are pending and take over 500 ms. All of 15 seeds pass.

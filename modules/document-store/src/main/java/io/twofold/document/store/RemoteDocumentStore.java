@@ -37,6 +37,14 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister, In
   private static final InternalLimit MAX_PENDING_CALLS =
       new InternalLimit("pending_store_call_count", 1 << 12, 16);
   private static final long CONGESTION_REPORT_LIFETIME_MS = 100;
+
+  /**
+   * Calls this slow, with this many pending, wait in a queue of the store. Credit probes do not
+   * pass through that queue, so without a report of congestion each would lengthen it.
+   */
+  private static final int QUEUED_LATENCY_MS = 500;
+
+  private static final int MIN_QUEUED_CALL_COUNT = 64;
   private static final int MAX_QUICK_BYTES = 64 << 10;
   private static final long NOT_SENT = -1;
 
@@ -293,6 +301,7 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister, In
   @Override
   public boolean isCongested() {
     return pendingCalls.size() >= loop.getLimit(MAX_PENDING_CALLS)
+        || (latencyMs > QUEUED_LATENCY_MS && pendingCalls.size() >= MIN_QUEUED_CALL_COUNT)
         || loop.nowMs() < congestedUntilMs;
   }
 

@@ -76,6 +76,25 @@ final class RemoteDocumentStoreTest extends DocumentStoreContract {
   }
 
   @Test
+  void manyPendingCallsAreCongestionOnlyWhileCallsAreSlow() {
+    write(KEY, replace("1"));
+    List<Boolean> congestionReports = new ArrayList<>();
+    // Each round trip is too short for a resend, after which it would not be measured.
+    for (int latencyUs : List.of(90_000, 170_000, 300_000)) {
+      world.network().setLatencyUs(latencyUs, latencyUs);
+      read("");
+      for (int count = 0; count < 64; count++) {
+        remote.get(KEY, "", DocumentStore.Consistency.POSSIBLY_STALE, _ -> {});
+      }
+      congestionReports.add(remote.isCongested());
+      world.runFor(1_000);
+    }
+
+    assertThat(congestionReports).containsExactly(false, false, true);
+    assertThat(remote.isCongested()).isFalse();
+  }
+
+  @Test
   void retransmittedWriteAppliesOnceAndReportsAConflict() {
     long version = write(KEY, replace("[]"));
     Cancellable loss = world.network().drop(envelope -> envelope.senderNodeId() == 1);

@@ -90,7 +90,7 @@ public final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--coordinator-shards",
       paramLabel = "N",
-      description = "Default: 6 for each coordinator host.")
+      description = "Default: 2 for each coordinator host, and at least 6.")
   private @Nullable Integer coordinatorShards;
 
   @Option(names = "--row-shards", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
@@ -151,7 +151,7 @@ public final class InitCommand implements Callable<Integer> {
         (int) nodes.stream().filter(node -> node.canHold(Role.COORDINATOR)).count();
     ShardCounts shardCounts =
         new ShardCounts(
-            Objects.requireNonNullElse(coordinatorShards, 6 * coordinatorCount),
+            Objects.requireNonNullElse(coordinatorShards, Math.max(6, 2 * coordinatorCount)),
             rowShards,
             documentShards);
     overrides.putIfAbsent(RuntimeSettings.SECURITY.key(), "tls");

@@ -49,6 +49,7 @@ The check-in's path gained a reference in `Head`, `Document` and `DocumentHold`,
 | One pass over all heads of a shard. | A short period on one collection would rescan every other one. | A pass and a floor for each tiered collection. |
 | Write a pin, then record it. | A crash between the two leaves a pin that blocks deletion for ever. | The metadata lists it first, as unchecked. |
 | A GET for each document of a scan. | A page would hold 8 documents at 30 ms a request. | A miss prefetches the next 256, and neighbours in a segment share a request: 204 documents on two shards take two or three. |
+| A refused attempt prefetches 256 documents. | A larger transaction needs several restarts. In one simulated run with small limits, it never finished, apparently since rewrites moved its documents between them. | It prefetches up to 4,096 documents and 1 MiB on each shard. |
 | Count generations. | `erased_until` needs a time, and changing their length changes every age. | A generation is its Unix second. Only the schedule depends on that; the deletion delay counts monotonic time. |
 
 Segments are not grouped by write day. Passes group them roughly so anyway, and sorting a backlog by day would separate the neighbours that scans read together.

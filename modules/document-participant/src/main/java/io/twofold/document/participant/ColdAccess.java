@@ -14,7 +14,6 @@ import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
-import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
 import io.twofold.transaction.CommandCursor;
 import io.twofold.transaction.lock.LockMode;
@@ -29,8 +28,8 @@ final class ColdAccess {
   /** What one attempt may wait for the object store in total, since it holds locks (R274). */
   private static final int MAX_WAIT_MS = 250;
 
-  private static final InternalLimit PREFETCH_COUNT =
-      new InternalLimit("cold_prefetch_document_count", 256, 1);
+  /** Bounds the heads that one refusal reads. */
+  private static final int MAX_RESTART_PREFETCH_COUNT = 4_096;
 
   private ColdAccess() {}
 
@@ -112,8 +111,14 @@ final class ColdAccess {
       deliverRecord(hold, result.join(), callback);
       return;
     }
-    getHeads(branch).prefetchBodies(listNextKeys(branch));
-    if (mustRestart(branch) || branch.coldWaitMs >= MAX_WAIT_MS) {
+    boolean isRefused = mustRestart(branch) || branch.coldWaitMs >= MAX_WAIT_MS;
+    // One restart should find all bodies, since a rewrite may move them between two.
+    int maxCount =
+        isRefused
+            ? MAX_RESTART_PREFETCH_COUNT
+            : branch.participant.loop().getLimit(ColdHeads.PREFETCH_PAGE_COUNT);
+    getHeads(branch).prefetchBodies(listNextKeys(branch, maxCount));
+    if (isRefused) {
       refuseWhileFetching(hold);
       return;
     }
@@ -146,8 +151,7 @@ final class ColdAccess {
   }
 
   /** Returns the documents that the running scan, or else the request, will probably read. */
-  private static List<ByteKey> listNextKeys(DocumentBranch branch) {
-    int maxCount = branch.participant.loop().getLimit(PREFETCH_COUNT);
+  private static List<ByteKey> listNextKeys(DocumentBranch branch, int maxCount) {
     if (branch.runningScan != null) {
       return branch.runningScan.streamUnreadDocuments().limit(maxCount).toList();
     }

@@ -14,6 +14,7 @@ import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Countdown;
+import io.twofold.runtime.InternalLimit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +28,12 @@ import org.jspecify.annotations.Nullable;
 /** Moves one shard's documents to the cold tier and back, during one term. */
 public final class ColdHeads {
   private static final byte[] GENERATION_KEY = {DocumentFormat.COLD_KEYSPACE};
+
+  /** The heads that a prefetch reads in one loop iteration. */
+  public static final InternalLimit PREFETCH_PAGE_COUNT =
+      new InternalLimit("cold_prefetch_document_count", 256, 1);
+
+  /** The shards of one scan share their node's cache. */
   private static final int MAX_PREFETCHED_BYTES = 1 << 20;
 
   /** A head as a scan has found it. {@code writeTimeMs} is 0 if it has none. */
@@ -91,9 +98,15 @@ public final class ColdHeads {
 
   /** Starts to read the bodies of the first cold documents among {@code keys}, in few requests. */
   public void prefetchBodies(List<ByteKey> keys) {
+    prefetchPage(keys, MAX_PREFETCHED_BYTES);
+  }
+
+  private void prefetchPage(List<ByteKey> keys, long maxBytes) {
+    int count = Math.min(keys.size(), records.loop().getLimit(PREFETCH_PAGE_COUNT));
+    List<ByteKey> page = keys.subList(0, count);
     Map<ByteKey, ColdPointer> found = new HashMap<>();
     Countdown.runAll(
-        keys,
+        page,
         (key, onRead) ->
             reader.readHead(
                 key,
@@ -104,16 +117,28 @@ public final class ColdHeads {
                   onRead.run();
                 }),
         () -> {
-          List<ColdPointer> pointers = new ArrayList<>();
-          long byteCount = 0;
-          for (ByteKey key : keys) {
-            ColdPointer pointer = found.get(key);
-            if (pointer != null && (byteCount += pointer.length()) <= MAX_PREFETCHED_BYTES) {
-              pointers.add(pointer);
-            }
+          long remainingBytes = startReads(page, found, maxBytes);
+          if (remainingBytes > 0 && count < keys.size()) {
+            records
+                .loop()
+                .execute(() -> prefetchPage(keys.subList(count, keys.size()), remainingBytes));
           }
-          var _ = source.readRecords(pointers);
         });
+  }
+
+  /** Returns what is left of {@code maxBytes}, which is negative if it has omitted a body. */
+  private long startReads(
+      List<ByteKey> keys, Map<ByteKey, ColdPointer> pointersByKey, long maxBytes) {
+    List<ColdPointer> pointers = new ArrayList<>();
+    long remainingBytes = maxBytes;
+    for (ByteKey key : keys) {
+      ColdPointer pointer = pointersByKey.get(key);
+      if (pointer != null && (remainingBytes -= pointer.length()) >= 0) {
+        pointers.add(pointer);
+      }
+    }
+    var _ = source.readRecords(pointers);
+    return remainingBytes;
   }
 
   /** Returns the only generation into which documents can move, or 0. */

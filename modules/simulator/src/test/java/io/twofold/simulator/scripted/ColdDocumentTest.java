@@ -263,6 +263,22 @@ class ColdDocumentTest extends TieredCluster {
   }
 
   @Test
+  void refusedTransactionFetchesAllOfItsDocumentsBeforeItsRestart() {
+    List<String> keys = IntStream.range(0, 1_200).mapToObj(index -> "t" + index).toList();
+    commit(keys.stream().map(key -> putTrip(key, 7)).toArray(Operation[]::new));
+    moveAll(TALLY_COUNT + keys.size());
+    Operation[] reads = keys.stream().map(TieredCluster::getDocument).toArray(Operation[]::new);
+    blockWorker("cold-reader");
+
+    assertThat(call(createOneShot(null, 100, reads)).status()).isEqualTo(Status.RETRY);
+    unblockWorkers();
+    world.runFor(100);
+    objects.setCondition(Condition.UNREACHABLE);
+
+    assertThat(commit(reads).results()).hasSize(keys.size());
+  }
+
+  @Test
   void interactiveCommitWaitsForItsRecall() {
     Tally depot = createTallyInOtherStore();
     moveAll(TALLY_COUNT);

@@ -34,8 +34,13 @@ Simulated milliseconds from the reboot to the first commit on three shards: the 
 
 The preferred voter with the newest log campaigns at once, which saves more than the epoch takes. An only replica had no election timeout to save. Most of each time is the 2 s in which a node listens for unknown members, or the 3 s of the lease.
 
+## Tests of the rules
+
+Each of 18 switches disabled one rule, and a simulator test then failed. Three rules had no failing test at first: the handshake's requirement, the metadata's cut, and the freezing of a recovered voter. In the existing tests another rule had stopped the images a moment later. The check of a replica's own commit index has no test of its own.
+
 ## Costs
 
+- The product has about 800 more lines: 2,231 went and 3,050 came, with the history of starts. The estimate had been 1,900 and 800. It omitted the questions above, and what a mixed cluster needs: the lists of other voters, and the stored gaps and losses of 0.7.0.
 - Each epoch reconnects all nodes, and needs the metadata shard.
 - Once old images have resumed, their presumed aborts are final, and the current disks no longer heal the cluster.
 - With `replicas: 1`, the watermarks are gone: an image from the node's last run can lack transactions that no other node took part in.

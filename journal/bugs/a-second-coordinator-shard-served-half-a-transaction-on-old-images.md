@@ -6,7 +6,7 @@
 
 **Cause.** A participant records only the coordinator's position, so the row shard's position was recorded only in the lost log of `coordinator-0`. `DependencySurvey` counted the old coordinator replicas as a complete answer.
 
-**Fix.** Each answer also has the end and the term gaps of the member's coordinator logs. While those lack a recorded position, every shard that resumed without proof keeps its gaps and serves no member, except the metadata shard. See [outdated replicas](../../docs/internals/old-disks.md#members-that-return-later).
+**Fix.** Each answer also has the end and the term gaps of the member's coordinator logs. While those lack a recorded position, every shard that resumed without proof keeps its gaps and serves no member, except the metadata shard. See [outdated replicas](../../docs/internals/old-disks.md#restart-epochs).
 
 **Rejected.** Propagating the coordinator shard's stop would race with the other shards, which drop their gaps on the same answers. A first attempt also kept such shards from ending their probes, which left the intact document shard without a leader.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only the nodes that were reachable during the probe were asked for their recorded positions. One election then passed all of those, since positions compare by term first.
 
-**Fix.** A shard that resumes while members are silent skips terms, and its replicas store the gap. Each member is compared with it at first contact, before the leader serves that member. See [outdated replicas](../../docs/internals/old-disks.md#members-that-return-later).
+**Fix.** A shard that resumes while members are silent skips terms, and its replicas store the gap. Each member is compared with it at first contact, before the leader serves that member. See [outdated replicas](../../docs/internals/old-disks.md#restart-epochs).
 
 **Rejected.** Awaiting all members would stop transactions that need no unreachable shard. Comparing with the position at the end of the probe stops healthy shards, since a surviving leader may commit past it. A term from the clock does not fit the 19 bits that commit numbers have for it.
 

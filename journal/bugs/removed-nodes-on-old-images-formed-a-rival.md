@@ -10,7 +10,7 @@ The founding request of `init` had a similar effect: for an hour, each copy of t
 
 **Fix.**
 
-- A probe [also waits](../../docs/internals/old-disks.md#outdated-replicas-without-a-current-peer) for the nodes to which the shard could have moved.
+- A probe [also waits](../../docs/internals/old-disks.md#restart-epochs) for the nodes to which the shard could have moved.
 - Members keep dialing removed nodes, and a rebooted cluster listens for 2 s. A node that hears of its removal stops its replicas,
   and an empty one neither joins nor founds.
 - Members ignore the heartbeats of removed nodes, whose metadata version can be the higher one.

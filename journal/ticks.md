@@ -42,6 +42,20 @@ The first round was still compiling, and one stall of over a second spans its tw
 **`Pacer` stays:** once bursts overlap, it saves a tenth. At 40,000/s the loops are below its threshold, and removing it changed nothing.
 A large burst makes each stage wait for the whole previous one, so the period halves beyond 500 transactions for each gateway.
 
+## HTTP and unary gRPC
+
+`bin/experiment ConnectionLoad` sent 15,000 check-ins a second over 3,000 HTTP connections, with cohorts. Two thirds of them are forwarded. Variants alternated in one run, three times for 3 s.
+
+| | The nodes' µs for each check-in, without the JIT | p50, ms |
+|---|---|---|
+| No ticks | 426, 430, 452 | 9.5, 8.7, 9.8 |
+| Ticks of 10 ms | 262, 280, 261 | 10.0, 9.8, 9.9 |
+| And a leader waits 2 ms for the calls that other gateways forward | 270, 271, 285 | 11.1, 11.1, 12.0 |
+
+- **The first version gained nothing here.** It used the client's thresholds, but a gateway sees a third of the traffic, and so chose 4 ms at 20,000/s: 364 and 368 µs for HTTP and gRPC, against 338 and 308 on 0.7.0, in one run each. A gateway now needs a third of the rate.
+- **Gathering the forwarded calls** should have made one burst of three. It saved nothing, and was removed again; it is in the history as "Gather forwarded transactions with a leader's own at each tick".
+- The I/O threads take about 75 µs for a request of either kind. Half of that is the kernel's work for one read and one write, which only batches avoid. HTTP batches of 200 took 12 µs there, and reached 185,000 to 200,000/s on the 14 cores.
+
 ## Callers that await their replies
 
 A fixed number of callers sends less if each waits for a tick. No threshold of the rate or of the calls in flight tells them from open traffic: 256 callers look like 40,000 a second.

@@ -2,6 +2,7 @@ package io.twofold.api;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
+import io.twofold.model.Priority;
 import io.twofold.model.Request;
 import io.twofold.model.TwofoldException;
 import java.util.List;
@@ -13,15 +14,37 @@ public final class Requests {
 
   /** Returns a whole transaction, or a read of {@code snapshot} if there is one. */
   public static Request createTransaction(
-      @Nullable String id, @Nullable String snapshot, List<Operation> operations, int timeoutMs) {
+      @Nullable String id,
+      @Nullable String snapshot,
+      List<Operation> operations,
+      int timeoutMs,
+      Priority priority) {
     if (snapshot == null) {
-      return new Request.OneShot(id, operations, timeoutMs);
+      return new Request.OneShot(id, operations, timeoutMs, priority);
     }
     if (id != null) {
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED, "a transaction on a snapshot only reads, and takes no id");
     }
-    return new Request.ReadSnapshot(snapshot, operations, timeoutMs);
+    return new Request.ReadSnapshot(snapshot, operations, timeoutMs, priority);
+  }
+
+  public static Priority getPriority(Request request) {
+    if (request instanceof Request.OneShot oneShot) {
+      return oneShot.priority();
+    }
+    return request instanceof Request.ReadSnapshot read ? read.priority() : Priority.NORMAL;
+  }
+
+  /** Returns the request with the normal priority, which release 0.7.0 gives to all. */
+  public static Request removePriority(Request request) {
+    if (getPriority(request) == Priority.NORMAL) {
+      return request;
+    }
+    if (request instanceof Request.ReadSnapshot read) {
+      return new Request.ReadSnapshot(read.snapshot(), read.operations(), read.timeoutMs());
+    }
+    return new Request.OneShot(getId(request), getOperations(request), getTimeoutMs(request));
   }
 
   /** Returns the id that the request names itself, not the one inside a handle. */

@@ -9,6 +9,7 @@ import io.twofold.api.wire.RequestWire;
 import io.twofold.api.wire.TemplateEncoder;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
+import io.twofold.model.Priority;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Status;
@@ -53,6 +54,9 @@ final class Call extends CompletableFuture<Reply> {
   final long timeoutEndNanos;
   private final boolean canApply;
 
+  /** It is added to each send, unless the node is of a release without priorities. */
+  private final Priority priority;
+
   /** If not null, {@link #encodedRequest} is a {@code TemplatedRequest}. */
   private @Nullable RequestTemplate template;
 
@@ -92,12 +96,14 @@ final class Call extends CompletableFuture<Reply> {
       boolean usesTemplates) {
     this.id = id;
     this.shardIndex = shardIndex;
+    priority = Requests.getPriority(request);
+    Request plainRequest = Requests.removePriority(request);
     TemplateEncoder.Encoding encoding =
-        usesTemplates && request instanceof Request.OneShot oneShot
+        usesTemplates && plainRequest instanceof Request.OneShot oneShot
             ? TemplateEncoder.tryEncode(oneShot)
             : null;
     template = encoding == null ? null : encoding.template();
-    encodedRequest = encoding == null ? RequestWire.encode(request) : encoding.request();
+    encodedRequest = encoding == null ? RequestWire.encode(plainRequest) : encoding.request();
     if (traceParent != null) {
       encodedRequest = RequestWire.addTraceParent(encodedRequest, traceParent);
     }
@@ -168,11 +174,15 @@ final class Call extends CompletableFuture<Reply> {
   }
 
   /** Returns the request with a timeout at which the node gives up before the client does. */
-  byte[] encodeForSend(long nowNanos) {
+  byte[] encodeForSend(long nowNanos, boolean acceptsPriority) {
     long remainingMs = Math.max(1, (timeoutEndNanos - nowNanos) / 1_000_000);
-    return nodeTimeoutMs > remainingMs + TIMEOUT_TOLERANCE_MS
-        ? RequestWire.replaceTimeout(encodedRequest, (int) remainingMs)
-        : encodedRequest;
+    byte[] request =
+        nodeTimeoutMs > remainingMs + TIMEOUT_TOLERANCE_MS
+            ? RequestWire.replaceTimeout(encodedRequest, (int) remainingMs)
+            : encodedRequest;
+    return priority != Priority.NORMAL && acceptsPriority
+        ? RequestWire.addPriority(request, priority)
+        : request;
   }
 
   @Nullable TransactionError getLastError() {

@@ -308,12 +308,13 @@ final class NodeStream {
       recordInFlight(call);
       sentCount++;
       call.batchNumber = sentBatchCount + 1;
+      byte[] request = call.encodeForSend(nowNanos, capabilities.getAcceptsPriority());
       RequestTemplate template = call.getTemplate();
       if (template == null) {
-        StreamWire.addRequest(batch, calls.add(call), call.encodeForSend(nowNanos));
+        StreamWire.addRequest(batch, calls.add(call), request);
       } else {
         StreamWire.addTemplatedRequest(
-            batch, calls.add(call), getOrAddTemplateIndex(template), call.encodeForSend(nowNanos));
+            batch, calls.add(call), getOrAddTemplateIndex(template), request);
       }
     }
   }

@@ -2,7 +2,10 @@ package io.twofold.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.api.Requests;
 import io.twofold.api.wire.RequestTemplate;
+import io.twofold.model.Operation;
+import io.twofold.model.Priority;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import java.io.IOException;
@@ -75,6 +78,16 @@ class TemplateNegotiationTest {
       assertThat(node.templatedRequestCount)
           .hasValueGreaterThan(RequestTemplate.MAX_COUNT_PER_BATCH);
       assertThat(node.maxTemplateCount).isLessThanOrEqualTo(RequestTemplate.MAX_COUNT_PER_BATCH);
+    }
+  }
+
+  @Test
+  void nodeWithoutPrioritiesGetsNone() throws IOException {
+    List<Operation> writes = List.of(Operations.putDocument("c", "k", "1"));
+    try (FakeNode node = new FakeNode();
+        TwofoldClient client = node.createClientBuilder().connect()) {
+      client.call(new Request.OneShot("id", writes, TIMEOUT_MS, Priority.BACKGROUND));
+      assertThat(Requests.getPriority(node.received.remove())).isEqualTo(Priority.NORMAL);
     }
   }
 

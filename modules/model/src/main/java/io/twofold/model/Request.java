@@ -11,8 +11,12 @@ public sealed interface Request {
    * @param id the same on every redelivery; optional if no operation writes
    * @param timeoutMs the time after which the request is refused, or 0 for the default
    */
-  record OneShot(@Nullable String id, List<Operation> operations, int timeoutMs)
+  record OneShot(@Nullable String id, List<Operation> operations, int timeoutMs, Priority priority)
       implements Request {
+    public OneShot(@Nullable String id, List<Operation> operations, int timeoutMs) {
+      this(id, operations, timeoutMs, Priority.NORMAL);
+    }
+
     public OneShot(@Nullable String id, List<Operation> operations) {
       this(id, operations, 0);
     }
@@ -67,8 +71,12 @@ public sealed interface Request {
   record OpenSnapshot(int leaseMs) implements SnapshotRequest {}
 
   /** Runs reads and checks on a snapshot, and renews its lease. */
-  record ReadSnapshot(String snapshot, List<Operation> operations, int timeoutMs)
-      implements SnapshotRequest {}
+  record ReadSnapshot(String snapshot, List<Operation> operations, int timeoutMs, Priority priority)
+      implements SnapshotRequest {
+    public ReadSnapshot(String snapshot, List<Operation> operations, int timeoutMs) {
+      this(snapshot, operations, timeoutMs, Priority.NORMAL);
+    }
+  }
 
   /** Frees a snapshot. The reply is COMMITTED, also if the snapshot had ended. */
   record CloseSnapshot(String snapshot) implements SnapshotRequest {}

@@ -5,6 +5,7 @@ import io.twofold.checker.workload.Scheduler;
 import io.twofold.coordinator.gateway.CallService;
 import io.twofold.coordinator.gateway.ClientCall;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Priority;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Status;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 /** Takes each request to a random coordinator node, which may be paused, isolated or stale. */
 final class SimulatedClient implements TransactionService, Scheduler {
   private static final int TRACE_INTERVAL = 8;
+  private static final int BACKGROUND_INTERVAL = 5;
 
   private final SimulatedCluster cluster;
   private final SimulatedWorld world;
@@ -31,6 +33,14 @@ final class SimulatedClient implements TransactionService, Scheduler {
 
   @Override
   public CompletableFuture<Reply> submit(Request request) {
+    return send(
+        requestCount % BACKGROUND_INTERVAL == 0 && request instanceof Request.OneShot oneShot
+            ? new Request.OneShot(
+                oneShot.id(), oneShot.operations(), oneShot.timeoutMs(), Priority.BACKGROUND)
+            : request);
+  }
+
+  private CompletableFuture<Reply> send(Request request) {
     List<Host> gateways = cluster.listGateways();
     if (gateways.isEmpty()) {
       TransactionError error = new TransactionError(ErrorCode.UNAVAILABLE, "connection refused");

@@ -6,6 +6,7 @@ import io.twofold.api.v1.Proto;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Operation;
+import io.twofold.model.Priority;
 import io.twofold.model.Request;
 import io.twofold.model.TwofoldException;
 import java.io.IOException;
@@ -49,7 +50,8 @@ public final class RequestView {
       1 << RequestWire.ID
           | 1 << RequestWire.OPERATIONS
           | 1 << RequestWire.TIMEOUT_MS
-          | 1 << RequestWire.TRACE_PARENT;
+          | 1 << RequestWire.TRACE_PARENT
+          | 1 << RequestWire.PRIORITY;
 
   private static final Kind[] KINDS = Kind.values();
   private static final KnownFields REQUEST_FIELDS = new KnownFields(Proto.Request.getDescriptor());
@@ -64,6 +66,7 @@ public final class RequestView {
   private final TextView id = new TextView(reader);
   private int kindIndex;
   private int timeoutMs;
+  private boolean isBackground;
   private @Nullable String handle;
   private int step;
   private int leaseMs;
@@ -134,6 +137,10 @@ public final class RequestView {
 
   public int timeoutMs() {
     return timeoutMs;
+  }
+
+  public Priority priority() {
+    return isBackground ? Priority.BACKGROUND : Priority.NORMAL;
   }
 
   public String handle() {
@@ -228,7 +235,8 @@ public final class RequestView {
     List<Operation> operations = decodeOperations();
     return switch (kind()) {
       case TRANSACT ->
-          Requests.createTransaction(id.toOptionalString(), snapshot, operations, timeoutMs);
+          Requests.createTransaction(
+              id.toOptionalString(), snapshot, operations, timeoutMs, priority());
       case BEGIN -> new Request.Begin(id.toOptionalString(), leaseMs, fingerprint);
       case EXECUTE -> new Request.Execute(handle(), step, operations, timeoutMs);
       case COMMIT -> new Request.Commit(handle(), step, operations, timeoutMs);
@@ -260,6 +268,7 @@ public final class RequestView {
   private void read(byte[] bytes) throws IOException {
     id.clear();
     timeoutMs = 0;
+    isBackground = false;
     handle = null;
     step = 0;
     leaseMs = 0;
@@ -306,6 +315,7 @@ public final class RequestView {
         case RequestWire.ID -> id.read();
         case RequestWire.OPERATIONS -> skipOperation(start);
         case RequestWire.TIMEOUT_MS -> timeoutMs = reader.readInt();
+        case RequestWire.PRIORITY -> isBackground = readIsBackground();
         case RequestWire.HANDLE -> handle = reader.readToken();
         case RequestWire.STEP -> step = reader.readInt();
         case RequestWire.LEASE_MS -> leaseMs = reader.readInt();
@@ -318,6 +328,14 @@ public final class RequestView {
       fieldMask |= 1 << field;
     }
     return fieldMask;
+  }
+
+  private boolean readIsBackground() throws IOException {
+    long number = reader.readLong();
+    if (number != Proto.Priority.NORMAL_VALUE && number != Proto.Priority.BACKGROUND_VALUE) {
+      throw WireReader.malformed("priority has the unknown number " + number);
+    }
+    return number == Proto.Priority.BACKGROUND_VALUE;
   }
 
   private void skipOperation(int start) throws IOException {

@@ -15,6 +15,7 @@ import com.google.protobuf.WireFormat;
 import io.twofold.api.Requests;
 import io.twofold.api.v1.Proto;
 import io.twofold.model.Operation;
+import io.twofold.model.Priority;
 import io.twofold.model.Request;
 import io.twofold.model.TwofoldException;
 import java.util.Iterator;
@@ -32,6 +33,7 @@ public final class RequestWire {
   static final int FINGERPRINT = 7;
   static final int SNAPSHOT = 8;
   static final int TRACE_PARENT = 9;
+  static final int PRIORITY = 10;
 
   private static final ThreadLocal<WireWriter> WRITERS =
       ThreadLocal.withInitial(() -> new WireWriter(512, 4096));
@@ -90,6 +92,7 @@ public final class RequestWire {
     writer.writeString(ID, Requests.getId(request));
     writer.writeString(HANDLE, Requests.getHandle(request));
     writer.writeUnlessZero(TIMEOUT_MS, Requests.getTimeoutMs(request));
+    writer.writeUnlessZero(PRIORITY, Requests.getPriority(request).ordinal());
     writer.endMessage(start);
   }
 
@@ -97,6 +100,11 @@ public final class RequestWire {
   public static byte[] replaceTimeout(byte[] encodedRequest, int timeoutMs) {
     // The last value of a repeated scalar field counts.
     return appendField(encodedRequest, writer -> writer.writeVarint(TIMEOUT_MS, timeoutMs));
+  }
+
+  /** Returns an encoded transaction with {@code priority}. */
+  public static byte[] addPriority(byte[] encodedRequest, Priority priority) {
+    return appendField(encodedRequest, writer -> writer.writeVarint(PRIORITY, priority.ordinal()));
   }
 
   /**

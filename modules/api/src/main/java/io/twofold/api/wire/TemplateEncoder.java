@@ -72,6 +72,7 @@ public final class TemplateEncoder extends WireWriter {
     }
     request.writeString(RequestWire.ID, transaction.id());
     request.writeUnlessZero(RequestWire.TIMEOUT_MS, transaction.timeoutMs());
+    request.writeUnlessZero(RequestWire.PRIORITY, transaction.priority().ordinal());
     request.endMessage(requestStart);
     RequestTemplate template =
         request.size() > MAX_REQUEST_BYTES ? null : shape.findTemplate(skipsRareShapes);

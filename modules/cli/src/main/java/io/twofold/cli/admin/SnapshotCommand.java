@@ -49,7 +49,8 @@ public final class SnapshotCommand {
     }
     return submitAndPrint(
         options,
-        Requests.createTransaction(body.id(), snapshot, body.operations(), body.timeoutMs()));
+        Requests.createTransaction(
+            body.id(), snapshot, body.operations(), body.timeoutMs(), body.priority()));
   }
 
   @Command(name = "close", description = "Free a snapshot.")

@@ -7,6 +7,7 @@ import io.twofold.configuration.CommandException;
 import io.twofold.configuration.ConfigFile;
 import io.twofold.configuration.credentials.AuthorityRotation;
 import io.twofold.configuration.credentials.CredentialDirectory;
+import io.twofold.model.Priority;
 import io.twofold.model.StoreName;
 import io.twofold.server.access.Permission;
 import io.twofold.topology.NodeConfig;
@@ -99,7 +100,13 @@ public final class IssueCommand {
               paramLabel = "PREFIX",
               description =
                   "With --tables or --collections: limit its transaction ids to these prefixes. Default: the name and a slash.")
-          @Nullable List<String> givenIdPrefixes)
+          @Nullable List<String> givenIdPrefixes,
+      @Option(
+              names = "--priority",
+              paramLabel = "PRIORITY",
+              defaultValue = "normal",
+              description = "normal, or background: its transactions get only spare capacity.")
+          Priority priority)
       throws IOException {
     List<StoreName> stores = new ArrayList<>();
     Stream.ofNullable(tables).flatMap(List::stream).map(StoreName::ofTable).forEach(stores::add);
@@ -115,7 +122,7 @@ public final class IssueCommand {
             givenIdPrefixes, stores.isEmpty() ? List.of() : List.of(name + "/"));
     Path file =
         CredentialDirectory.locateBeside(config.getFile())
-            .issueToken(name, right, stores, idPrefixes);
+            .issueToken(name, right, stores, idPrefixes, priority);
     if (!idPrefixes.isEmpty()) {
       report("The token's transaction ids must start with " + String.join(" or ", idPrefixes));
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.configuration.CommandException;
 import io.twofold.model.Catalog;
+import io.twofold.model.Priority;
 import io.twofold.model.StoreName;
 import io.twofold.runtime.process.Waiting;
 import io.twofold.runtime.system.NodeCertificate;
@@ -85,7 +86,7 @@ public record CredentialDirectory(Path directory) {
       issueNodeCertificate(node.name(), List.of(node.host()));
     }
     for (Permission right : Permission.values()) {
-      issueToken(TokenRecord.formatRight(right), right, List.of(), List.of());
+      issueToken(TokenRecord.formatRight(right), right, List.of(), List.of(), Priority.NORMAL);
     }
   }
 
@@ -122,7 +123,11 @@ public record CredentialDirectory(Path directory) {
    * @param idPrefixes those of the token's transaction ids; empty exactly if {@code stores} is
    */
   public Path issueToken(
-      String name, Permission right, List<StoreName> stores, List<String> idPrefixes)
+      String name,
+      Permission right,
+      List<StoreName> stores,
+      List<String> idPrefixes,
+      Priority priority)
       throws IOException {
     if (!TOKEN_NAME.matcher(name).matches()) {
       throw new CommandException(
@@ -149,7 +154,7 @@ public record CredentialDirectory(Path directory) {
               "another command has locked %s for %d s"
                   .formatted(lockFile, LOCK_TIMEOUT.toSeconds()));
         }
-        return writeToken(name, right, stores, idPrefixes);
+        return writeToken(name, right, stores, idPrefixes, priority);
       }
     }
   }
@@ -177,7 +182,11 @@ public record CredentialDirectory(Path directory) {
   }
 
   private Path writeToken(
-      String name, Permission right, List<StoreName> stores, List<String> idPrefixes)
+      String name,
+      Permission right,
+      List<StoreName> stores,
+      List<String> idPrefixes,
+      Priority priority)
       throws IOException {
     Path file = getTokenFile(name);
     if (Files.exists(file)) {
@@ -188,7 +197,8 @@ public record CredentialDirectory(Path directory) {
     RANDOM.nextBytes(secret);
     String token = Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
     String line =
-        new TokenRecord(right, TokenAuthenticator.hashToken(token), name, stores, idPrefixes)
+        new TokenRecord(
+                right, TokenAuthenticator.hashToken(token), name, stores, idPrefixes, priority)
             .formatLine();
     SecretFiles.write(file, token + "\n", SecretFiles.OWNER_ONLY);
     SecretFiles.write(

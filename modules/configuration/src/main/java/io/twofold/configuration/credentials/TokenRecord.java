@@ -2,6 +2,7 @@ package io.twofold.configuration.credentials;
 
 import static java.util.stream.Collectors.joining;
 
+import io.twofold.model.Priority;
 import io.twofold.model.StoreName;
 import io.twofold.server.access.Caller;
 import io.twofold.server.access.IdPrefixes;
@@ -18,13 +19,18 @@ import java.util.stream.Stream;
 /**
  * A line of {@code token-hashes}: {@code RIGHT SHA256 NAME}, then {@code table:NAME} or {@code
  * collection:NAME} for each store of its scope, if it has one, and then {@code table:ids=PREFIX}
- * for each prefix of that scope's transaction ids.
+ * for each prefix of that scope's transaction ids. It may end with {@code priority:background}.
  */
 record TokenRecord(
-    Permission right, String hash, String name, List<StoreName> stores, List<String> idPrefixes) {
+    Permission right,
+    String hash,
+    String name,
+    List<StoreName> stores,
+    List<String> idPrefixes,
+    Priority priority) {
   private static final Pattern LINE =
       Pattern.compile(
-          "(read|write|admin) ([0-9a-f]{64}) (\\S+)((?: (?:table:(?!ids=)|collection:)\\S+)*+)((?: table:ids=\\S+)*+)");
+          "(read|write|admin) ([0-9a-f]{64}) (\\S+)((?: (?:table:(?!ids=)|collection:)\\S+)*+)((?: table:ids=\\S+)*+)( priority:background)?");
 
   /**
    * Release 0.6.0 refuses a file with an unknown field, and takes this for a table that cannot
@@ -53,7 +59,13 @@ record TokenRecord(
     return (stores.isEmpty() ? !idPrefixes.isEmpty() : right == Permission.ADMIN)
         ? Optional.empty()
         : Optional.of(
-            new TokenRecord(right, matcher.group(2), matcher.group(3), stores, idPrefixes));
+            new TokenRecord(
+                right,
+                matcher.group(2),
+                matcher.group(3),
+                stores,
+                idPrefixes,
+                matcher.group(6) == null ? Priority.NORMAL : Priority.BACKGROUND));
   }
 
   static String formatRight(Permission right) {
@@ -65,7 +77,8 @@ record TokenRecord(
         + stores.stream()
             .map(store -> (store.isTable() ? " table:" : " collection:") + store.name())
             .collect(joining())
-        + idPrefixes.stream().map(prefix -> ID_PREFIX_TAG + prefix).collect(joining());
+        + idPrefixes.stream().map(prefix -> ID_PREFIX_TAG + prefix).collect(joining())
+        + (priority == Priority.BACKGROUND ? " priority:background" : "");
   }
 
   Caller toCaller(List<TokenRecord> allTokens) {
@@ -83,6 +96,7 @@ record TokenRecord(
         name,
         right,
         scope.isEmpty() ? null : new Scope(scope, new IdPrefixes(idPrefixes, reservedPrefixes)),
-        hash);
+        hash,
+        priority);
   }
 }

@@ -2,6 +2,7 @@ package io.twofold.configuration.credentials;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.model.Priority;
 import io.twofold.server.access.Permission;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,7 +23,9 @@ class CredentialDirectoryTest {
         IntStream.range(0, 16)
             .<Callable<Path>>mapToObj(
                 index ->
-                    () -> directory.issueToken("t" + index, Permission.WRITE, List.of(), List.of()))
+                    () ->
+                        directory.issueToken(
+                            "t" + index, Permission.WRITE, List.of(), List.of(), Priority.NORMAL))
             .toList();
 
     try (ExecutorService executor = Executors.newFixedThreadPool(tasks.size())) {

@@ -2,7 +2,6 @@ package io.twofold.coordinator.gateway;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * One-shot transactions that are bound and routed, and reach each coordinator shard as one list.
@@ -30,16 +29,13 @@ public final class CallBatch {
     size++;
   }
 
-  /** Moves the calls for the destinations that {@code filter} selects to {@code target}. */
-  void moveTo(CallBatch target, Predicate<Destination> filter) {
-    for (int index = destinations.size() - 1; index >= 0; index--) {
-      if (filter.test(destinations.get(index))) {
-        List<RoutedCall> calls = callLists.remove(index);
-        target.getCalls(destinations.remove(index)).addAll(calls);
-        target.size += calls.size();
-        size -= calls.size();
-      }
+  /** Moves all calls to {@code target}. */
+  void moveTo(CallBatch target) {
+    for (int index = 0; index < destinations.size(); index++) {
+      target.getCalls(destinations.get(index)).addAll(callLists.get(index));
     }
+    target.size += size;
+    clear();
   }
 
   /** Passes all calls to their destinations. */
@@ -47,9 +43,7 @@ public final class CallBatch {
     for (int index = 0; index < destinations.size(); index++) {
       destinations.get(index).submitAll(callLists.get(index));
     }
-    destinations.clear();
-    callLists.clear();
-    size = 0;
+    clear();
   }
 
   private List<RoutedCall> getCalls(Destination destination) {
@@ -60,5 +54,11 @@ public final class CallBatch {
       callLists.add(new ArrayList<>());
     }
     return callLists.get(index);
+  }
+
+  private void clear() {
+    destinations.clear();
+    callLists.clear();
+    size = 0;
   }
 }

@@ -66,17 +66,22 @@ final class CallRunner {
   }
 
   /** {@code request} is the view of the call's request. See {@link CallService#start}. */
-  void start(ClientCall call, RequestView request, CallBatch batch) {
+  void start(ClientCall call, RequestView request, CallBatch batch, long nowMs) {
     call.runner = this;
     call.callId = nextCallId.getAndIncrement();
-    call.bindTimeMs = timerLoop.readClockMs();
+    call.bindTimeMs = nowMs;
     call.catalog = context.catalog().get();
     TransactionError refusal = findRefusal(call, request);
     if (refusal != null) {
-      responder.refuse(call, Status.RETRY, refusal);
+      refuse(call, refusal);
     } else {
       run(call, request, 0, batch);
     }
+  }
+
+  /** Answers a transaction that has not started. */
+  void refuse(ClientCall call, TransactionError error) {
+    responder.refuse(call, Status.RETRY, error);
   }
 
   void onReply(ClientCall call, CoordinatorReply reply) {
@@ -172,7 +177,7 @@ final class CallRunner {
     }
   }
 
-  static boolean mayAwaitTick(CoordinatorRequest request) {
+  private static boolean mayAwaitTick(CoordinatorRequest request) {
     return request instanceof CoordinatorRequest.OneShot
         && request.timeoutMs() >= TickSchedule.MIN_TIMEOUT_MS;
   }

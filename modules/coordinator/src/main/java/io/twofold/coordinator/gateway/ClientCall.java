@@ -38,6 +38,8 @@ public abstract class ClientCall extends RoutedCall {
   private final @Nullable RequestTemplate template;
   private boolean isBatched;
   private boolean isPreemptible;
+  private boolean isBackground;
+  private @Nullable Runnable answerListener;
   private long ownerId;
   private boolean isLimitedToOwnHandles;
   private int queuedMs;
@@ -215,6 +217,24 @@ public abstract class ClientCall extends RoutedCall {
     isBatched = true;
   }
 
+  /** Gives the call the background priority, whatever its request says. */
+  public final void markBackground() {
+    isBackground = true;
+  }
+
+  final boolean isBackground() {
+    return isBackground;
+  }
+
+  /** Returns whether the node itself has made the call, which then yields to no other. */
+  final boolean isInternal() {
+    return isPoll || lockHolder != null || expiryPolicies != null;
+  }
+
+  final void setAnswerListener(Runnable listener) {
+    answerListener = listener;
+  }
+
   /** See {@link Request.Begin#isPreemptible}. */
   public final void markPreemptible() {
     isPreemptible = true;
@@ -237,7 +257,7 @@ public abstract class ClientCall extends RoutedCall {
   /** Answers the call, unless it has been answered. */
   public final void complete(Reply reply) {
     if (!isAnswered) {
-      isAnswered = true;
+      markAnswered();
       endSpan(reply.id(), reply.status(), reply.error());
       releaseExpansion();
       onReply(reply);
@@ -247,11 +267,18 @@ public abstract class ClientCall extends RoutedCall {
 
   final void completeWithCommit() {
     if (!isAnswered) {
-      isAnswered = true;
+      markAnswered();
       endSpan(id, Status.COMMITTED, null);
       releaseExpansion();
       releaseResults();
       onCommit();
+    }
+  }
+
+  private void markAnswered() {
+    isAnswered = true;
+    if (answerListener != null) {
+      answerListener.run();
     }
   }
 

@@ -40,7 +40,6 @@ final class CoordinatorRouter {
           "the requests that this node forwards have reached max_running_transactions");
 
   private final ClusterContext context;
-  private final TickGate tickGate;
   private final Backlog backlog;
   private final ForwardedRequestMemory forwardedMemory;
   private final List<Forwarder> forwarders = new ArrayList<>();
@@ -54,9 +53,8 @@ final class CoordinatorRouter {
 
   private final AtomicInteger nextShardIndex = new AtomicInteger();
 
-  CoordinatorRouter(List<EventLoop> loops, ClusterContext context, TickGate tickGate) {
+  CoordinatorRouter(List<EventLoop> loops, ClusterContext context) {
     this.context = context;
-    this.tickGate = tickGate;
     this.maxForwardedCount = context.settings().get(TransactionSettings.MAX_RUNNING_TRANSACTIONS);
     this.localLeaders = new AtomicReferenceArray<>(ShardId.MAX_SHARDS_PER_ROLE);
     this.backlog = new Backlog(context.settings().get(CoordinatorSettings.MAX_QUEUED_REQUESTS));
@@ -222,8 +220,6 @@ final class CoordinatorRouter {
       call.setTrace(new StageTrace(currentTracer, reader.readString()));
     }
     leader.prepare(call, transitMs);
-    if (!CallRunner.mayAwaitTick(request) || !tickGate.tryGather(leader, call)) {
-      leader.submitAll(List.of(call));
-    }
+    leader.submitAll(List.of(call));
   }
 }

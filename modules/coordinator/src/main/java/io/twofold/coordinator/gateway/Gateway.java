@@ -22,6 +22,7 @@ import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.model.Status;
+import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.LeaderService;
@@ -51,6 +52,7 @@ public final class Gateway implements CallService {
   private final CoordinatorRouter router;
   private final CallRunner runner;
   private final TickGate tickGate;
+  private final PriorityGate priorityGate;
   private final SnapshotAndFeedService snapshotsAndFeed;
 
   /** {@code catalogFetcher} reads the newest catalog, for when the node's own copy may be stale. */
@@ -66,8 +68,10 @@ public final class Gateway implements CallService {
     this.firstLoop = loops.getFirst();
     this.tickGate =
         new TickGate(firstLoop, context.settings().get(CoordinatorSettings.MAX_TICK_MS));
-    this.router = new CoordinatorRouter(loops, context, tickGate);
+    this.router = new CoordinatorRouter(loops, context);
     this.runner = new CallRunner(firstLoop, worker, context, codec, catalogFetcher, router);
+    this.priorityGate =
+        new PriorityGate(firstLoop, worker, tickGate, context.meters(), new DeferredCallReceiver());
   }
 
   /**
@@ -102,30 +106,55 @@ public final class Gateway implements CallService {
     RequestView request;
     try {
       request = call.openRequest();
-      Tracer tracer = router.getTracer();
-      if (tracer != null) {
-        call.startSpanIfSampled(tracer, request);
-      }
-      if (request.isAboutSnapshotOrFeed()) {
+    } catch (TwofoldException e) {
+      runner.refuseMalformedCall(call, e);
+      return;
+    }
+    Tracer tracer = router.getTracer();
+    if (tracer != null) {
+      call.startSpanIfSampled(tracer, request);
+    }
+    long nowMs = firstLoop.readClockMs();
+    if (call.isInternal() || priorityGate.tryPass(call, request, batch.size(), nowMs)) {
+      run(call, request, batch, nowMs);
+    }
+  }
+
+  private void run(ClientCall call, RequestView request, CallBatch batch, long nowMs) {
+    if (request.isAboutSnapshotOrFeed()) {
+      try {
         snapshotsAndFeed
             .submit(request.toRequest(), call.getEncodedRequest(), call.isPoll)
             .thenAccept(call::complete);
-        return;
+      } catch (TwofoldException e) {
+        runner.refuseMalformedCall(call, e);
       }
-    } catch (TwofoldException e) {
-      runner.refuseMalformedCall(call, e);
       return;
     }
     if (request.kind() != RequestView.Kind.TRANSACT) {
       tickGate.recordStep();
     }
-    runner.start(call, request, batch);
+    runner.start(call, request, batch, nowMs);
+  }
+
+  private final class DeferredCallReceiver implements PriorityGate.Receiver {
+    @Override
+    public void startAll(List<ClientCall> calls) {
+      CallBatch batch = new CallBatch();
+      calls.forEach(call -> run(call, call.openRequest(), batch, firstLoop.readClockMs()));
+      batch.submit();
+    }
+
+    @Override
+    public void refuse(ClientCall call, TransactionError error) {
+      runner.refuse(call, error);
+    }
   }
 
   @Override
   public void submitBatch(CallBatch batch, boolean skipsTick) {
     if (skipsTick) {
-      batch.submit();
+      tickGate.submitBurst(batch);
     } else {
       tickGate.submit(batch);
     }

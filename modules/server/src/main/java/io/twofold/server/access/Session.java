@@ -21,6 +21,7 @@ import io.twofold.model.ImportStep;
 import io.twofold.model.Inspection;
 import io.twofold.model.Limits;
 import io.twofold.model.NodeState;
+import io.twofold.model.Priority;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
@@ -166,6 +167,9 @@ public final class Session {
       call.setOwner(caller.ownerId(), caller.permission() == Permission.ADMIN);
       if (caller.scope() != null && !applyScope(call, caller.scope())) {
         return;
+      }
+      if (caller.priority() == Priority.BACKGROUND) {
+        call.markBackground();
       }
       if (isReader) {
         call.markPreemptible();

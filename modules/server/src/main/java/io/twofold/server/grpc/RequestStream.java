@@ -294,6 +294,7 @@ final class RequestStream implements StreamObserver<InputStream>, StreamWire.Req
           Proto.Capabilities.newBuilder()
               .setMaxTickMs(scheduler.service.getMaxTickMs())
               .setAcceptsTemplates(true)
+              .setAcceptsPriority(true)
               .build());
       StreamWire.addLeadership(
           batch, Proto.Leadership.newBuilder().addAllCoordinatorShards(shardIndexes).build());

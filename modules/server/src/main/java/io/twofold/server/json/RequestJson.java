@@ -3,6 +3,7 @@ package io.twofold.server.json;
 import io.twofold.api.ComputedList;
 import io.twofold.api.Requests;
 import io.twofold.model.Operation;
+import io.twofold.model.Priority;
 import io.twofold.model.Request;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
@@ -10,18 +11,32 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reads requests. */
 public final class RequestJson {
   private RequestJson() {}
 
   public static Request readOneShot(JsonInput input) {
-    JsonFields fields = input.asObject().allowOnly("id", "snapshot", "operations", "timeout_ms");
+    JsonFields fields =
+        input.asObject().allowOnly("id", "snapshot", "operations", "timeout_ms", "priority");
     return Requests.createTransaction(
         fields.getStringOrNull("id"),
         fields.getStringOrNull("snapshot"),
         readOperations(fields.get("operations")),
-        fields.getIntOrZero("timeout_ms"));
+        fields.getIntOrZero("timeout_ms"),
+        readPriority(fields.getStringOrNull("priority")));
+  }
+
+  private static Priority readPriority(@Nullable String text) {
+    return switch (text) {
+      case null -> Priority.NORMAL;
+      case "normal" -> Priority.NORMAL;
+      case "background" -> Priority.BACKGROUND;
+      default ->
+          throw JsonInput.malformed(
+              "priority must be normal or background, got " + JsonInput.abbreviate(text));
+    };
   }
 
   /** Returns the transactions of a batch, unread, so that each can be INVALID by itself. */

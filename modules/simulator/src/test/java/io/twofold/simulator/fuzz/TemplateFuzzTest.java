@@ -9,6 +9,7 @@ import io.twofold.api.wire.TemplateEncoder;
 import io.twofold.coordinator.gateway.OperationCodec;
 import io.twofold.document.participant.DocumentBinder;
 import io.twofold.model.Catalog;
+import io.twofold.model.Priority;
 import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
@@ -49,7 +50,12 @@ final class TemplateFuzzTest {
       if (index % 100 == 0) {
         changeSchemas(generator);
       }
-      requests.add(new Request.OneShot("id-" + index, generator.createOperations(catalog), index));
+      requests.add(
+          new Request.OneShot(
+              "id-" + index,
+              generator.createOperations(catalog),
+              index,
+              generator.choose(List.of(Priority.values()))));
       // An earlier request meets the views of its template again, under other schemas.
       Request.OneShot request =
           random.nextBoolean() ? requests.getLast() : generator.choose(requests);
@@ -87,7 +93,8 @@ final class TemplateFuzzTest {
     try {
       RequestView view = RequestView.open(request, template);
       byte[] work = codec.bind(view, catalog, VersionRange.OF_BUILD.max()).toBytes();
-      return "work %s %s %d".formatted(HexFormat.of().formatHex(work), view.id(), view.timeoutMs());
+      return "work %s %s %d %s"
+          .formatted(HexFormat.of().formatHex(work), view.id(), view.timeoutMs(), view.priority());
     } catch (TwofoldException e) {
       return e.getError().toString();
     }

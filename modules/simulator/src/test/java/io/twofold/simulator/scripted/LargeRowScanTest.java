@@ -6,6 +6,7 @@ import io.twofold.api.Requests;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.Operation;
+import io.twofold.model.Priority;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
@@ -58,7 +59,8 @@ final class LargeRowScanTest extends ScriptedCluster {
     do {
       Operation scan =
           new Operation.RowScan(StoreKind.TABLE, Map.of(), Map.of(), Map.of(), 1, cursor);
-      Reply reply = call(Requests.createTransaction(null, snapshot, List.of(scan), 0));
+      Reply reply =
+          call(Requests.createTransaction(null, snapshot, List.of(scan), 0, Priority.NORMAL));
       assertThat(reply.error()).isNull();
       assertThat(++pageCount).isLessThanOrEqualTo(SHARD_COUNT * 2 + 1);
       Result.Rows page = (Result.Rows) reply.results().getFirst();

@@ -31,7 +31,7 @@ final class NodeCommand implements Callable<Integer> {
       names = "--loops",
       paramLabel = "COUNT",
       description =
-          "The number of event loops. The node adds half as many follower loops."
+          "The number of event loops. The node adds follower loops: one fewer, but at least one."
               + " Default: sized to the machine.")
   private int loopCount = MachineSize.detect().getLoopCount(1);
 

@@ -15,8 +15,6 @@ import io.twofold.topology.Topology;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.recovery.Epoch;
 import io.twofold.topology.split.SplitAttempt;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -88,10 +86,7 @@ final class LocalReplicas implements Topology.Listener {
 
   @Override
   public void onMetadata(ClusterMetadata metadata, boolean current) {
-    // The metadata shard has little work, so it is dealt to the loops last.
-    List<ShardId> shards = new ArrayList<>(metadata.placement().keySet());
-    shards.sort(Comparator.comparing(shard -> shard.role() == Role.METADATA));
-    for (ShardId shard : shards) {
+    for (ShardId shard : LoopAssignment.listShardsByWeight(metadata)) {
       boolean placed = metadata.getPlacement(shard).getHolders().contains(runtime.nodeId());
       if (isSuspended || topology.getEpoch().isSalvaged()) {
         if (shardsOnDisk.contains(shard)

@@ -99,7 +99,7 @@ record LeaderBalancer(Voter leader, List<Voter> voters) {
         .takeWhile(voter -> voter.nodeId != leader.nodeId)
         .filter(voter -> voter.isCaughtUp && voter.eligibility == LeaderEligibility.BACKING_OFF)
         .filter(voter -> !voter.isSlow && !voter.hasBusyLoop)
-        .filter(voter -> !SlownessDetector.isMuchSlower(voter.latencyMs, leader.latencyMs))
+        .filter(voter -> !SlownessDetector.isStillSlower(voter.latencyMs, leader.latencyMs))
         .filter(
             voter ->
                 leader.hasBusyLoop

@@ -25,6 +25,14 @@ class LeaderBalancerTest {
     assertThat(listSuccessorIds(1, createVoter(0, BACKING_OFF, false))).containsExactly(0, 2);
   }
 
+  @Test
+  void overloadedLeaderReturnsNothingToANodeThatIsStillSlowerThanItself() {
+    Voter leader = new Voter(1, 0, ELIGIBLE, true, false, true, 11, 0, 1);
+    Voter stolen = new Voter(0, 0, BACKING_OFF, true, false, false, 27, 0, 0);
+
+    assertThat(new LeaderBalancer(leader, List.of(stolen, leader)).findRecoveredVoter()).isEmpty();
+  }
+
   private static List<Integer> listSuccessorIds(int leaderId, Voter preferred) {
     List<Voter> voters =
         List.of(preferred, createVoter(1, ELIGIBLE, false), createVoter(2, ELIGIBLE, false));

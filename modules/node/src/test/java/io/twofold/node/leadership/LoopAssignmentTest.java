@@ -12,6 +12,20 @@ import org.junit.jupiter.api.Test;
 
 class LoopAssignmentTest {
   @Test
+  void lightShardsShareALoopBeforeAHeavyOneDoes() {
+    SimulatedNode node = new SimulatedWorld(1).addNode(1, 2, _ -> {});
+    node.start();
+    List<EventLoop> loops = node.runtime().loops();
+    LoopAssignment assignment = new LoopAssignment(node.runtime());
+
+    EventLoop heavyLoop = assignment.assignLoop(loops, List.of(), 1.0 / 16);
+
+    for (int index = 0; index < 4; index++) {
+      assertThat(assignment.assignLoop(loops, List.of(), 1.0 / 72)).isNotSameAs(heavyLoop);
+    }
+  }
+
+  @Test
   void replicasThatTakeOverTogetherGetDifferentLoops() {
     SimulatedNode node = new SimulatedWorld(1).addNode(1, 4, _ -> {});
     node.start();
@@ -21,8 +35,8 @@ class LoopAssignmentTest {
     List<EventLoop> otherLoops = new ArrayList<>();
 
     for (int index = 0; index < 4; index++) {
-      successorLoops.add(assignment.assignLoop(runtime.loops(), List.of(0, 1, 2)));
-      otherLoops.add(assignment.assignLoop(runtime.loops(), List.of(0, 2, 1)));
+      successorLoops.add(assignment.assignLoop(runtime.loops(), List.of(0), 1));
+      otherLoops.add(assignment.assignLoop(runtime.loops(), List.of(0, 2), 1));
     }
 
     assertThat(successorLoops).containsExactlyInAnyOrderElementsOf(runtime.loops());

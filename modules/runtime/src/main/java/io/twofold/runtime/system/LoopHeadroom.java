@@ -1,5 +1,7 @@
 package io.twofold.runtime.system;
 
+import java.util.Arrays;
+
 /** Tells from the loops' recent loads, as shares of a core, whether a node can lead more shards. */
 final class LoopHeadroom {
   /** A node with such a loop is overloaded, or about to be. */
@@ -20,12 +22,13 @@ final class LoopHeadroom {
   }
 
   void addMeasurement(double[] loopLoads) {
-    boolean isAnyBusy = false;
     for (int index = 0; index < meanLoads.length; index++) {
       meanLoads[index] += NEWEST_WEIGHT * (loopLoads[index] - meanLoads[index]);
-      isAnyBusy |= meanLoads[index] >= (index < firstFollowerIndex ? MAX_LOAD : MAX_FOLLOWER_LOAD);
     }
-    hasBusyLoop = isAnyBusy;
+    hasBusyLoop =
+        Arrays.stream(meanLoads).anyMatch(load -> load >= MAX_LOAD)
+            || Arrays.stream(meanLoads, firstFollowerIndex, meanLoads.length)
+                .allMatch(load -> load >= MAX_FOLLOWER_LOAD);
   }
 
   /** Thread-safe. */

@@ -126,8 +126,8 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
       options.certificate.addReloadListener(transport::closeRefusedConnections);
     }
     Timer longIterationTimer = options.meters.timer("twofold.loop.long.iterations");
-    // When one of three replicas fails, the follower loops take over half of its leaderships.
-    int followerLoopCount = Math.ceilDiv(options.loopCount, 2);
+    // Inherited leaders run on follower loops, where a busy one delays the other acknowledgements.
+    int followerLoopCount = Math.max(1, options.loopCount - 1);
     for (int i = 0; i < options.loopCount + followerLoopCount; i++) {
       Outbox outbox = new Outbox(options.nodeId, addresses, transport, dropCounter);
       SystemEventLoop loop =

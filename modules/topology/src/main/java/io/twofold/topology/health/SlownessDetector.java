@@ -82,8 +82,7 @@ public final class SlownessDetector {
             && isMuchSlower((double) waits.pendingSyncMs, reference.upperMedianMs);
     double stallMs = isStalled ? (double) waits.pendingSyncMs : 0;
     machineMs = wakeUps.computeTypicalMs() + Math.max(syncs.computeTypicalMs(), stallMs);
-    double standingQueueMs = queues.computeMinMs(STANDING_QUEUE_INTERVALS);
-    queueMs = standingQueueMs < MIN_STANDING_QUEUE_MS ? 0 : standingQueueMs;
+    queueMs = measureQueueMs(STANDING_QUEUE_INTERVALS);
     boolean hasPaused = wakeUps.computeMaxMs(PAUSE_RECOVERY_INTERVALS) >= Heartbeat.INTERVAL_MS;
     long linkMs = hasPaused ? 0 : waits.linkMs;
     leadingMs = Math.max(isBackingOff ? leadingMs : 0, queueMs + linkMs);
@@ -91,7 +90,7 @@ public final class SlownessDetector {
     double longSyncMs = peakSyncMs < Heartbeat.INTERVAL_MS ? 0 : peakSyncMs;
     expectedMs =
         Math.max(machineMs, Math.max(longSyncMs, (double) waits.pendingSyncMs))
-            + Math.max(leadingMs, queues.computeMinMs(STALL_INTERVALS));
+            + Math.max(leadingMs, measureQueueMs(STALL_INTERVALS));
     isSlow =
         linkMs > 0
             || (isSlow
@@ -112,6 +111,11 @@ public final class SlownessDetector {
   /** Returns the longest pause that may still show in a round trip. */
   long getRecentPauseMs() {
     return (long) wakeUps.computeMaxMs(STALL_INTERVALS);
+  }
+
+  private double measureQueueMs(int intervalCount) {
+    double minMs = queues.computeMinMs(intervalCount);
+    return minMs < MIN_STANDING_QUEUE_MS ? 0 : minMs;
   }
 
   private double getLatencyMs() {

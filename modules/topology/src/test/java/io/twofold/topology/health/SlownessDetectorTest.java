@@ -33,6 +33,11 @@ class SlownessDetectorTest {
   }
 
   @Test
+  void shortQueueDoesNotRaiseTheReferenceOfPeers() {
+    assertThat(addIntervals(100, new Waits(0, 0, 0, 40, 0)).expectedLatencyUs()).isZero();
+  }
+
+  @Test
   void queueOfAFormerLeaderIsExpectedDuringItsBackoff() {
     addIntervals(50, new Waits(0, 0, 0, 80, 0));
     detector.onInterval(NO_WAITS, REFERENCE, true);

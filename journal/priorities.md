@@ -1,0 +1,41 @@
+# Bulk and background transactions
+
+## Problem
+
+Admission counted requests, whatever their size or sender. On 8 cores at half of the sustainable rate, 64 concurrent transactions of 1,000 documents took the p99 of unrelated check-ins from 45 ms to 5.2 s.
+So did vehicles that uploaded hour-old check-ins. The aim is 5 times the p99 alone with default priorities, and twice with `background`, while the neighbour gets 70% of the spare capacity.
+
+## Options
+
+| Option | Verdict, by reasoning |
+|---|---|
+| Charge each participant's credits by size | Credits aim at a queue of 100 ms, which every transaction would still share. A second, shorter target needs a second estimate for each pair of shards, from few samples. |
+| Priority queues in the participants | The time is lost in shared loops, logs and cores, which no queue of requests orders. |
+| A fixed limit of operations in flight | Right for one cluster size and load. |
+| **A window on each gateway that follows the ordinary transactions' latency** | Chosen. It measures the harm itself, whatever resource is short, and changes no peer message or format. |
+
+## Design
+
+- **Waiting transactions are unbound,** so a refusal costs little and nobody waits for their locks.
+- **The signal** is the upper quartile of a sample of ordinary latencies in each 100 ms, against the lowest smoothed value of the last 20 to 40 s. The hot path pays for one comparison, and for a sample in each millisecond.
+- **The base must not creep up** under a lasting job. Every 15 s on the wall clock, all gateways use their smallest windows for 0.6 s.
+- **An unused window shrinks,** or the next job would start with all of it.
+- **A transaction counts for at most 800 ms,** so that one in a lock queue or on a paused shard does not stop its class.
+- **Without ordinary traffic nothing waits,** from 0.2 s after its last transaction. An import on an idle cluster is as fast as before.
+
+The window does not help if the neighbour holds locks that ordinary transactions need, or sends small transactions with fresh ids at the normal priority. Those still share the credits.
+
+## Measurements
+
+35,000 live check-ins a second on 8 cores, one run. The figures of 0.7.0 are from another day.
+
+| Neighbour | Live p50; p99, ms | The neighbour's rate | Live p99 on 0.7.0 |
+|---|---|---|--:|
+| None | 12; 35 | | 45 ms |
+| 64 transactions of 1,000 documents in flight | 20; 46 | 202/s, against 238 without the check-ins | 5.2 s |
+| The same, as `background` | 18; 43 | 203/s | |
+| 300,000 old check-ins of 2,000 vehicles at once | 125; 1,859 | 12,800/s | 1.6 to 8 s, with twice as many |
+| The same, as `background` | 18; 942 | 12,900/s | |
+
+The background backlog more than doubled the syncs, since its transactions started between the ticks of the live ones. They now start at the ticks, and the smallest bulk window is a quarter of what it was.
+Aligning them always was wrong: beside light traffic without ticks, the bursts raised its latency to 11 ms where 8 is the aim, in `PriorityTest`.

@@ -1,5 +1,6 @@
 package io.twofold.replication;
 
+import io.twofold.storage.state.Pressure;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ShardId;
@@ -54,7 +55,6 @@ public final class ReplicaHost implements AutoCloseable {
   private volatile Consumer<LocalReplica> replicaListener = _ -> {};
   private long leadershipCount;
   private long takeoverEndMs = Long.MIN_VALUE;
-  private boolean defersCompactions;
 
   /** Decides whether a replica that has never run may found its shard. */
   public interface BootstrapPolicy {
@@ -196,11 +196,12 @@ public final class ReplicaHost implements AutoCloseable {
       leadershipCount = resources.getLeadershipCount();
       takeoverEndMs = nowMs + TAKEOVER_DURATION_MS;
     }
-    boolean hasBacklog = isSlow || isBusy || nowMs < takeoverEndMs;
-    resources.setPressure(isSlow, hasBacklog);
-    if (hasBacklog != defersCompactions) {
-      defersCompactions = hasBacklog;
-      engine.setDefersCompactions(hasBacklog);
+    Pressure pressure = isBusy ? Pressure.BUSY : Pressure.NONE;
+    pressure = nowMs < takeoverEndMs ? Pressure.TAKEOVER : pressure;
+    pressure = isSlow ? Pressure.SLOW : pressure;
+    if (pressure != resources.getPressure()) {
+      resources.setPressure(pressure);
+      engine.setDefersCompactions(pressure != Pressure.NONE);
     }
   }
 

@@ -1,5 +1,8 @@
 package io.twofold.replication;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.twofold.storage.state.Pressure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.runtime.ByteSlice;
@@ -85,6 +88,26 @@ class DiskReadAvoidanceTest {
     assertThat(readKeys(1, storedCount)).isOne();
     assertThat(world.getCounter("twofold.storage.disk.reads")).isLessThan(storedCount / 20);
     assertThat(replica.closeAndCountLeakedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"BUSY, true, true", "TAKEOVER, false, true", "SLOW, false, false"})
+  void pressureDecidesWhetherAFollowerBecomesAndStaysWarm(
+      Pressure pressure, boolean becomesWarm, boolean staysWarm) {
+    storeKeys();
+    replica.loseLeadership();
+
+    assertThat(isWarmUnder(pressure)).isEqualTo(becomesWarm);
+    assertThat(isWarmUnder(Pressure.NONE)).isTrue();
+    assertThat(isWarmUnder(pressure)).isEqualTo(staysWarm);
+  }
+
+  private boolean isWarmUnder(Pressure pressure) {
+    replica.getResources().setPressure(pressure);
+    replica.pollWarmth(WARM_KEYSPACES);
+    world.runFor(1000);
+    replica.pollWarmth(WARM_KEYSPACES);
+    return replica.readGauge("twofold.storage.standby.bytes") > 80 * storedCount;
   }
 
   @Test

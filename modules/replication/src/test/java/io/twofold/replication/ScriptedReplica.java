@@ -88,6 +88,14 @@ final class ScriptedReplica implements RaftGroup {
     return store;
   }
 
+  StorageResources getResources() {
+    return resources;
+  }
+
+  double readGauge(String name) {
+    return node.runtime().meters().get(name).gauge().value();
+  }
+
   StateMachine getStateMachine() {
     return stateMachine;
   }

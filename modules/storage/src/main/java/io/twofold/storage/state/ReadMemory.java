@@ -64,6 +64,9 @@ final class ReadMemory {
       coolDown();
       return;
     }
+    if (standby == null && resources.getPressure() == Pressure.TAKEOVER) {
+      return;
+    }
     Standby current = standby == null ? startStandby(tables) : standby;
     keyspaces.filtered().forEach(keyspace -> filters.buildIfUseful(Byte.toUnsignedInt(keyspace)));
     reportBytes(current.cache.getUsedBytes() + filters.getUsedBytes());
@@ -101,7 +104,7 @@ final class ReadMemory {
   }
 
   private boolean isWarm() {
-    return loop.nowMs() < warmUntilMs && !resources.isNodeSlow();
+    return loop.nowMs() < warmUntilMs && resources.getPressure() != Pressure.SLOW;
   }
 
   private Standby startStandby(ActiveTables tables) {

@@ -1,5 +1,6 @@
 package io.twofold.storage.state;
 
+import java.util.function.Supplier;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -12,10 +13,10 @@ final class ScanPacer {
   private static final int BACKLOG_FACTOR = 4;
 
   private final AtomicLong nextPageMs = new AtomicLong(Long.MIN_VALUE);
-  private volatile boolean hasBacklog;
+  private final Supplier<Pressure> pressure;
 
-  void setBacklog(boolean isPresent) {
-    hasBacklog = isPresent;
+  ScanPacer(Supplier<Pressure> pressure) {
+    this.pressure = pressure;
   }
 
   /** Returns the delay in milliseconds before a page of a filter's scan. */
@@ -29,7 +30,7 @@ final class ScanPacer {
   }
 
   private long reservePage(long nowMs, long intervalMs) {
-    long durationMs = intervalMs * (hasBacklog ? BACKLOG_FACTOR : 1);
+    long durationMs = intervalMs * (pressure.get() == Pressure.NONE ? 1 : BACKLOG_FACTOR);
     return nextPageMs.updateAndGet(nextMs -> Math.max(nextMs, nowMs) + durationMs) - nowMs;
   }
 }

@@ -56,10 +56,10 @@ public final class StorageResources {
   private final SlabPool pool;
   private final long memtableBudget;
   private final CacheBudget cacheBudget;
-  private final ScanPacer scanPacer = new ScanPacer();
+  private final ScanPacer scanPacer = new ScanPacer(this::getPressure);
   private final AtomicLong memtableBytes = new AtomicLong();
   private final AtomicInteger storeCount = new AtomicInteger();
-  private volatile boolean isNodeSlow;
+  private volatile Pressure pressure = Pressure.NONE;
 
   public StorageResources(NodeRuntime runtime, Settings settings) {
     LZ4Factory.fastestInstance(); // Loads a native library, which would stall a loop.
@@ -102,19 +102,12 @@ public final class StorageResources {
     return cacheBudget.getLeadershipCount();
   }
 
-  /**
-   * Sets how much the work of followers and scans yields.
-   *
-   * @param isSlow whether the node's followers should do as little as possible
-   * @param hasBacklog whether background scans should yield to other work
-   */
-  public void setPressure(boolean isSlow, boolean hasBacklog) {
-    isNodeSlow = isSlow;
-    scanPacer.setBacklog(hasBacklog);
+  public void setPressure(Pressure newPressure) {
+    pressure = newPressure;
   }
 
-  boolean isNodeSlow() {
-    return isNodeSlow;
+  public Pressure getPressure() {
+    return pressure;
   }
 
   /** Returns the size of a snapshot chunk. A node with little memory sends small ones. */

@@ -17,7 +17,15 @@ On separate machines that was up to 68,000 disk reads a second ([separate-machin
 - A warm follower may use half of a leader's share, and the leaders get what it leaves.
 - After a takeover the third replica becomes the successor, on a node that has just taken over other shards. It waits 5 s before it warms up.
 
-TABLE
+A row node and a document node of nine are stopped at 80,000 check-ins a second, with 2,000,000 vehicles, on 14 cores of a busy machine. The 6 s from then on, in three pairs of runs:
+
+| Successor | Disk reads of rows | Of documents | p99, ms | Failed |
+|---|--:|--:|--:|--:|
+| Cold | 62,039; 56,503; 76,529 | 27,695; 29,324; 25,588 | 925; 888; 3,555 | 0; 0; 4.3% |
+| Warm | 6; 6; 6 | 8,922; 9,136; 9,250 | 5,472; 692; 872 | 0 |
+
+The first pair is from before the wait of 5 s. The reads are gone, but each variant had one slow recovery, so these runs show no certain gain in latency: this data fits the page cache.
+With warm successors, the row and document nodes used 3.9 to 4.2 cores before the fault, and with cold ones 4.0, in the first two pairs.
 
 ## Stored filters
 
@@ -29,7 +37,11 @@ Records in the database itself would be atomic, but would enter every archive an
 
 A node defers compactions up to 32 runs while it is slow, busy or taking over, and all its background scans share one pace. Before, each of 11 new leaders scanned at full speed. These two were not measured alone.
 
-A slow node's followers do not stop applying. The log reaches its retention size in seconds at a high rate, and a machine is slow for minutes, so the work would only move. They drop their caches, and leave applying to the workers.
+A slow node's followers do not stop applying. The log reaches its retention size in seconds at a high rate, and a machine is slow for minutes, so the work would only move. They begin no warm-up, and leave applying to the workers.
+
+**The first version made slow machines worse.** It dropped the cache and the filters when a node was found slow, and 10 s after a replica ceased to be the successor. On 12 machines, one with 4 cores of steal was found slow six times in 200 s, for seconds each.
+Its checkpoint threads, which scan for filters, and those of its two peers then ran at 0.9 cores for 10 to 20 s at a time, against 0.2 elsewhere. Repeated scans are the inferred cause. A cache now stays for a minute and filters for ten, whatever the node's state,
+and followers' filter scans run at a fifth of the pace. That has not run on separate machines yet.
 
 ## The cost of applying and checkpointing
 

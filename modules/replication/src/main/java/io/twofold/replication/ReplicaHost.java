@@ -1,6 +1,5 @@
 package io.twofold.replication;
 
-import io.twofold.storage.state.Pressure;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ShardId;
@@ -22,6 +21,7 @@ import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.Settings;
 import io.twofold.storage.StorageEngine;
 import io.twofold.storage.state.LocalStore;
+import io.twofold.storage.state.Pressure;
 import io.twofold.storage.state.StorageResources;
 import io.twofold.storage.state.WarmKeyspaces;
 import java.io.IOException;

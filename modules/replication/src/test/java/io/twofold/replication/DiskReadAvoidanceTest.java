@@ -1,8 +1,5 @@
 package io.twofold.replication;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.twofold.storage.state.Pressure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.runtime.ByteSlice;
@@ -14,12 +11,15 @@ import io.twofold.simulation.engine.MemoryStorageEngine;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.SideLog;
 import io.twofold.storage.state.MutationBatch;
+import io.twofold.storage.state.Pressure;
 import io.twofold.storage.state.WarmKeyspaces;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What spares a leader its disk reads: key filters and the warming of its cache. */
 class DiskReadAvoidanceTest {
@@ -91,15 +91,14 @@ class DiskReadAvoidanceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"BUSY, true, true", "TAKEOVER, false, true", "SLOW, false, false"})
-  void pressureDecidesWhetherAFollowerBecomesAndStaysWarm(
-      Pressure pressure, boolean becomesWarm, boolean staysWarm) {
+  @CsvSource({"BUSY, true", "TAKEOVER, false", "SLOW, false"})
+  void pressureDelaysWarmingUpButDropsNoCache(Pressure pressure, boolean becomesWarm) {
     storeKeys();
     replica.loseLeadership();
 
     assertThat(isWarmUnder(pressure)).isEqualTo(becomesWarm);
     assertThat(isWarmUnder(Pressure.NONE)).isTrue();
-    assertThat(isWarmUnder(pressure)).isEqualTo(staysWarm);
+    assertThat(isWarmUnder(pressure)).isTrue();
   }
 
   private boolean isWarmUnder(Pressure pressure) {

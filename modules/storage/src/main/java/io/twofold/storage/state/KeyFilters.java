@@ -85,6 +85,9 @@ final class KeyFilters {
     @Nullable BloomFilter filter;
     KeyRange remaining;
 
+    /** Owned by the loop. */
+    ScanPacer.Purpose purpose = ScanPacer.Purpose.FOLLOWER_FILTER;
+
     Build(int keyspace, int wordCount, int maxWordCount) {
       this.keyspace = keyspace;
       this.wordCount = Math.min(wordCount, maxWordCount);
@@ -174,6 +177,9 @@ final class KeyFilters {
   void onAbsentRead(int keyspace) {
     if (absentReadRates.countRead(keyspace)) {
       buildIfUseful(keyspace);
+      if (currentBuild != null) {
+        currentBuild.purpose = ScanPacer.Purpose.LEADER_FILTER;
+      }
     }
   }
 
@@ -237,7 +243,7 @@ final class KeyFilters {
         progress -> {
           if (progress == Progress.UNFINISHED) {
             loop.schedule(
-                resources.getScanPacer().reserveFilterPage(loop.nowMs()),
+                resources.getScanPacer().reservePage(build.purpose, loop.nowMs()),
                 () -> continueBuild(build, state));
           } else if (build.equals(currentBuild)) {
             finishBuild(build, state, progress);

@@ -215,7 +215,9 @@ public final class LocalStore {
    */
   public boolean canApply() {
     return !resources.isOverBudget(reportedBytes, HARD_LIMIT_FRACTION)
-        && !(resources.getPressure() == Pressure.SLOW && leaderState == null && tables.isWorkerBehind());
+        && !(resources.getPressure() == Pressure.SLOW
+            && leaderState == null
+            && tables.isWorkerBehind());
   }
 
   /** Contributes the applied state to {@code lookup}, and completes it unless it needs the disk. */

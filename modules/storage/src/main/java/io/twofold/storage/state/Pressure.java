@@ -1,6 +1,8 @@
 package io.twofold.storage.state;
 
-/** Why a node's background work yields (R265). Each level includes the effects of the earlier ones. */
+/**
+ * Why a node's background work yields (R265). Each level includes the effects of the earlier ones.
+ */
 public enum Pressure {
   NONE,
 
@@ -10,6 +12,6 @@ public enum Pressure {
   /** The node has just taken over a shard, so no follower begins to warm up. */
   TAKEOVER,
 
-  /** No follower stays warm, and none applies on its loop. */
+  /** Scans nearly stop, and no follower applies on its loop. */
   SLOW
 }

@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
  * them, and so does a <em>warm</em> follower, which is expected to lead next (R264).
  */
 final class ReadMemory {
-  /** A follower stays warm for this long, since successors change often during a failover. */
-  private static final long COOLING_DELAY_MS = 10_000;
+  /** Successors change often around a slow node, and warming up again costs more than this. */
+  private static final long COOLING_DELAY_MS = 60_000;
 
-  /** A replica that starts keeps its stored filters until its role is likely to be known. */
-  private static final long START_DELAY_MS = 60_000;
+  /** Filters cost little to keep, so they outlast the cache and a start by this long. */
+  private static final long FILTER_RETENTION_MS = 600_000;
 
   private final LocalStore store;
   private final Database database;
@@ -47,7 +47,7 @@ final class ReadMemory {
   }
 
   void loadFilters(CheckpointHeader header) {
-    keepsFiltersUntilMs = loop.nowMs() + START_DELAY_MS;
+    keepsFiltersUntilMs = loop.nowMs() + FILTER_RETENTION_MS;
     filters.load(header);
   }
 
@@ -56,15 +56,17 @@ final class ReadMemory {
     if (requested != null) {
       keyspaces = requested;
       warmUntilMs = loop.nowMs() + COOLING_DELAY_MS;
+      keepsFiltersUntilMs = loop.nowMs() + FILTER_RETENTION_MS;
     }
     if (isLeader) {
       return;
     }
     if (!isWarm()) {
       coolDown();
+      reportBytes(filters.getUsedBytes());
       return;
     }
-    if (standby == null && resources.getPressure() == Pressure.TAKEOVER) {
+    if (resources.getPressure().compareTo(Pressure.TAKEOVER) >= 0) {
       return;
     }
     Standby current = standby == null ? startStandby(tables) : standby;
@@ -75,6 +77,7 @@ final class ReadMemory {
   /** Returns a cache that reflects every batch that the store has taken. */
   ReadCache beginLeadership() {
     ReadCache warmCache = endStandby();
+    reportBytes(0);
     isLeader = true;
     budget.addLeaders(1);
     setServesReads(true);
@@ -93,6 +96,7 @@ final class ReadMemory {
   void release() {
     keepsFiltersUntilMs = Long.MIN_VALUE;
     coolDown();
+    reportBytes(0);
   }
 
   private void coolDown() {
@@ -104,7 +108,7 @@ final class ReadMemory {
   }
 
   private boolean isWarm() {
-    return loop.nowMs() < warmUntilMs && resources.getPressure() != Pressure.SLOW;
+    return loop.nowMs() < warmUntilMs;
   }
 
   private Standby startStandby(ActiveTables tables) {
@@ -116,7 +120,10 @@ final class ReadMemory {
         new CacheWarmer(
             loop,
             store,
-            () -> resources.getScanPacer().reserveCachePage(loop.nowMs()),
+            () ->
+                resources
+                    .getScanPacer()
+                    .reservePage(ScanPacer.Purpose.FOLLOWER_CACHE, loop.nowMs()),
             keyspace ->
                 tables.isCachedOnStandby(keyspace)
                     && cache.getUsedBytes() < cache.getCache().getCapacityBytes() * 7 / 8,
@@ -135,7 +142,6 @@ final class ReadMemory {
     ended.warmer.close();
     ended.tables.setStandbyCache(null);
     budget.addStandbys(-1);
-    reportBytes(0);
     return ended.cache.getCache();
   }
 

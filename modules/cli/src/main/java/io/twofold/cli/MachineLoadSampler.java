@@ -74,6 +74,11 @@ final class MachineLoadSampler implements MachineLoad {
   }
 
   @Override
+  public boolean isLoopSaturated(int loopIndex) {
+    return runtime.isLoopSaturated(loopIndex);
+  }
+
+  @Override
   public int cpuPercent() {
     return cpuPercent;
   }

@@ -16,6 +16,11 @@ public interface MachineLoad {
         }
 
         @Override
+        public boolean isLoopSaturated(int loopIndex) {
+          return false;
+        }
+
+        @Override
         public int cpuPercent() {
           return 0;
         }
@@ -31,6 +36,11 @@ public interface MachineLoad {
 
   /** Returns whether leading a further shard could saturate an event loop. */
   boolean hasBusyLoop();
+
+  /**
+   * Returns whether a loop has had no time to spare lately. Follower loops have the last indexes.
+   */
+  boolean isLoopSaturated(int loopIndex);
 
   /** Returns the recent utilization of the machine's cores by all processes, from 0 to 100. */
   int cpuPercent();

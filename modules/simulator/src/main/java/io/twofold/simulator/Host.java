@@ -70,6 +70,7 @@ public final class Host implements MachineLoad {
   private boolean isCompiling;
   private int cpuPercent;
   private boolean hasBusyLoop;
+  private int saturatedLoopIndex = -1;
   private long maxWakeUpDelayMs;
   private boolean isMisconfigured;
 
@@ -172,6 +173,16 @@ public final class Host implements MachineLoad {
   @Override
   public boolean hasBusyLoop() {
     return hasBusyLoop;
+  }
+
+  /** Sets the loop that the node reports as saturated, or -1. It gets no slower. */
+  public void setSaturatedLoopIndex(int loopIndex) {
+    saturatedLoopIndex = loopIndex;
+  }
+
+  @Override
+  public boolean isLoopSaturated(int loopIndex) {
+    return loopIndex == saturatedLoopIndex;
   }
 
   @Override

@@ -178,6 +178,20 @@ class SlowNodeTest {
     assertThat(countMoves()).isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 2", "8, 1"})
+  void saturatedLoopLosesItsShardOnlyOnASlowerMachine(int maxSyncMs, int expectedShardCount) {
+    world.getNode(6).setMaxWorkerDelayMs(maxSyncMs);
+    writeFor(10_000);
+    assertThat(countMoves()).isZero();
+
+    cluster.hosts().get(6).setSaturatedLoopIndex(1);
+    writeFor(10_000);
+
+    assertThat(countLeaderships().getFirst()).isEqualTo(expectedShardCount);
+    assertThat(countMoves()).isEqualTo(2 - expectedShardCount);
+  }
+
   @Test
   void coldPeerGetsNoShard() {
     cluster.hosts().get(7).setCompiling(true);

@@ -23,6 +23,11 @@ public record NodeWaits(MachineLoad load, SyncLatency syncLatency)
   }
 
   @Override
+  public boolean isLoopSaturated(int loopIndex) {
+    return load.isLoopSaturated(loopIndex);
+  }
+
+  @Override
   public boolean hasBusyLoop() {
     return load.hasBusyLoop();
   }

@@ -69,9 +69,8 @@ final class LoopScheduler {
     return sum / (count - firstIndex);
   }
 
-  /** Thread-safe. */
-  boolean hasBusyLoop() {
-    return headroom.hasBusyLoop();
+  LoopHeadroom getHeadroom() {
+    return headroom;
   }
 
   /** Returns when an idle network thread must wake to measure the other threads. */

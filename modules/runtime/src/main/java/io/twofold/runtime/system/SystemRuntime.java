@@ -207,7 +207,12 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
 
   /** Returns whether leading a further shard could saturate an event loop. Thread-safe. */
   public boolean hasBusyLoop() {
-    return scheduler.hasBusyLoop();
+    return scheduler.getHeadroom().hasBusyLoop();
+  }
+
+  /** Returns whether a loop has had no time to spare lately. Thread-safe. */
+  public boolean isLoopSaturated(int loopIndex) {
+    return scheduler.getHeadroom().isSaturated(loopIndex);
   }
 
   /** Lengthens the batch intervals while the machine's cores are busy. Thread-safe. */

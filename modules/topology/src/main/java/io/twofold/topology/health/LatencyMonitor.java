@@ -36,6 +36,11 @@ public final class LatencyMonitor {
 
     /** See {@link LatencyReport#hasBusyLoop}. */
     boolean hasBusyLoop();
+
+    /**
+     * Returns whether a loop has had no time to spare lately. Follower loops have the last indexes.
+     */
+    boolean isLoopSaturated(int loopIndex);
   }
 
   private static final int ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 17;
@@ -57,6 +62,7 @@ public final class LatencyMonitor {
   private final AtomicLong intervalCount = new AtomicLong();
   private List<NodeConfig> members = List.of();
   private volatile double machineLatencyMs;
+  private volatile boolean isMachineSlow;
 
   /** {@code maxClusterVersions} maps a node's id to the highest cluster version of its release. */
   LatencyMonitor(
@@ -105,11 +111,15 @@ public final class LatencyMonitor {
     return machineLatencyMs;
   }
 
-  /** Returns this node's latency without the queues of other loops than {@code shardLoop}. */
+  /**
+   * Returns this node's latency without the queues of other loops than {@code shardLoop}, or 0 if
+   * only those make it slow.
+   */
   public double getLoopLatencyMs(EventLoop shardLoop) {
-    return Math.min(
-        getLatencyMs(loop.nodeId()),
-        machineLatencyMs + requireNonNull(probes.get(shardLoop)).getDelayMs());
+    long queueMs = requireNonNull(probes.get(shardLoop)).getDelayMs();
+    boolean isExempt =
+        isSlow(loop.nodeId()) && !isMachineSlow && queueMs < SlownessDetector.MIN_STANDING_QUEUE_MS;
+    return isExempt ? 0 : Math.min(getLatencyMs(loop.nodeId()), machineLatencyMs + queueMs);
   }
 
   /** See {@link LatencyReport#hasBusyLoop}. */
@@ -128,7 +138,12 @@ public final class LatencyMonitor {
 
   void onHeartbeatInterval(WaitSource source, boolean isBackingOff) {
     intervalCount.incrementAndGet();
-    probes.values().forEach(probe -> probe.onHeartbeatInterval(loop));
+    SlownessDetector.Reference reference = computeReference();
+    long saturationMs = detector.estimateSaturationMs(reference);
+    int loopIndex = 0;
+    for (QueueProbe probe : probes.values()) {
+      probe.onHeartbeatInterval(loop, source.isLoopSaturated(loopIndex++) ? saturationMs : 0);
+    }
     detector.onInterval(
         new SlownessDetector.Waits(
             source.pollMaxWakeUpDelayMs(),
@@ -136,9 +151,10 @@ public final class LatencyMonitor {
             source.measurePendingSyncMs(),
             probes.values().stream().mapToLong(QueueProbe::getDelayMs).max().orElseThrow(),
             links.getSlowRoundTripMs()),
-        computeReference(),
+        reference,
         isBackingOff);
     machineLatencyMs = detector.getMachineLatencyMs();
+    isMachineSlow = detector.isMachineSlow();
     LatencyReport report = detector.createReport(source.hasBusyLoop());
     onReport(loop.nodeId(), report);
     for (NodeConfig member : members) {

@@ -21,10 +21,15 @@ final class QueueProbe {
         });
   }
 
-  /** Updates the delay and sends the next message. Called on {@code firstLoop} in each interval. */
-  void onHeartbeatInterval(EventLoop firstLoop) {
+  /**
+   * Updates the delay and sends the next message. Called on {@code firstLoop} in each interval.
+   *
+   * @param minDelayMs the wait of work that is held back before the inbox
+   */
+  void onHeartbeatInterval(EventLoop firstLoop, long minDelayMs) {
     long nowMs = firstLoop.readClockMs();
-    delayMs = Math.max(handledDelayMs, nowMs - handledSendTimeMs - Heartbeat.INTERVAL_MS);
+    long pendingMs = nowMs - handledSendTimeMs - Heartbeat.INTERVAL_MS;
+    delayMs = Math.max(minDelayMs, Math.max(handledDelayMs, pendingMs));
     firstLoop.send(firstLoop.nodeId(), address, writer -> writer.writeLong(nowMs));
   }
 

@@ -28,7 +28,12 @@ public final class SlownessDetector {
   private static final int STANDING_QUEUE_INTERVALS = 50;
 
   /** A shorter queue only makes batches larger. */
-  private static final double MIN_STANDING_QUEUE_MS = 50;
+  static final long MIN_STANDING_QUEUE_MS = 50;
+
+  /** A saturated loop counts above this multiple of the peers' latency, plus the margin. */
+  private static final double SATURATION_FACTOR = 1.25;
+
+  private static final double SATURATION_MARGIN_MS = 2;
 
   /**
    * The waits of one heartbeat interval.
@@ -53,6 +58,7 @@ public final class SlownessDetector {
   private double machineMs;
   private double queueMs;
   private double expectedMs;
+  private boolean isMachineSlow;
   private boolean isSlow;
 
   /** The longest wait that leading has caused since the last trial. Followers do not have it. */
@@ -91,11 +97,26 @@ public final class SlownessDetector {
     expectedMs =
         Math.max(machineMs, Math.max(longSyncMs, (double) waits.pendingSyncMs))
             + Math.max(leadingMs, measureQueueMs(STALL_INTERVALS));
-    isSlow =
-        linkMs > 0
-            || (isSlow
-                ? isStillSlower(getLatencyMs(), reference.lowerMedianMs)
-                : isMuchSlower(getLatencyMs(), reference.lowerMedianMs));
+    isMachineSlow =
+        isMachineSlow
+            ? isStillSlower(machineMs, reference.lowerMedianMs)
+            : isMuchSlower(machineMs, reference.lowerMedianMs);
+    isSlow = isMachineSlow || linkMs > 0 || isMuchSlower(getLatencyMs(), reference.lowerMedianMs);
+  }
+
+  /**
+   * Returns the queue for which a saturated loop counts. Credits keep its backlog out of the inbox.
+   * On a machine that is no slower than its peers, the saturation would follow the shard.
+   */
+  long estimateSaturationMs(Reference reference) {
+    return machineMs > SATURATION_FACTOR * reference.lowerMedianMs + SATURATION_MARGIN_MS
+        ? MIN_STANDING_QUEUE_MS
+        : 0;
+  }
+
+  /** Returns whether the node would be slow without its queues and links. */
+  boolean isMachineSlow() {
+    return isMachineSlow;
   }
 
   LatencyReport createReport(boolean hasBusyLoop) {

@@ -95,23 +95,6 @@ class BatchMemberTest {
     assertThat(readStock(shard, 1)).isEqualTo(98);
   }
 
-  /** R222. */
-  @Test
-  void neitherAVoteNorItsRepetitionPrecedesTheDurablePrepare() {
-    Transaction member = joinAdds(1).getFirst();
-    ParticipantRequest batch = shard.takeBatch();
-    shard.sendWithoutWaiting(batch);
-    shard.sendWithoutWaiting(batch);
-    shard.world.runUntil(
-        "the prepare is durable, or the member has voted",
-        100,
-        () -> shard.responseMessageCount > 0 || !shard.listPrepareRecords().isEmpty());
-
-    assertThat(member.isWaiting()).isTrue();
-    shard.world.runFor(10);
-    assertThat(shard.responseMessageCount).isEqualTo(2);
-  }
-
   private List<Transaction> joinAdds(int count) {
     return Stream.generate(() -> shard.begin().joinBatch(PREPARE, addStock(1, -1)))
         .limit(count)

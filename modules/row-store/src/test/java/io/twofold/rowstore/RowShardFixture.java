@@ -136,18 +136,13 @@ final class RowShardFixture implements ShardRouter {
 
   /** Sends the first steps that {@link Transaction#joinBatch} has encoded, as one message. */
   ParticipantRequest sendBatch() {
-    ParticipantRequest batch = takeBatch();
-    send(batch);
-    return batch;
-  }
-
-  ParticipantRequest takeBatch() {
     ByteWriter message =
         ExecuteBatch.encodeHeader(0, coordinatorTerm, catalog.version(), 0, 0, new ByteWriter());
     ParticipantRequest batch =
         ParticipantRequest.decode(new ByteReader(message.writeRaw(batchMembers).toByteArray()));
     batchMembers.truncate(0);
     lastMemberSequence = 0;
+    send(batch);
     return batch;
   }
 

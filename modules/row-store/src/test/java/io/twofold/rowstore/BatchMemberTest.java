@@ -14,6 +14,7 @@ import io.twofold.rowstore.RowShardFixture.Transaction;
 import io.twofold.runtime.Settings;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse.Confirmed;
+import io.twofold.transaction.ParticipantResponse.Inquire;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,6 +94,23 @@ class BatchMemberTest {
     members.get(2).commit();
     Stream.of(0, 1, 3).map(members::get).forEach(Transaction::abort);
     assertThat(readStock(shard, 1)).isEqualTo(98);
+  }
+
+  /** R5. */
+  @Test
+  void inquiriesAboutAMemberContinueHoweverManyOthersHaveEnded() {
+    Transaction inDoubt = joinAdds(1).getFirst();
+    for (int round = 0; round < 30; round++) {
+      List<Transaction> others = joinAdds(50);
+      shard.sendBatch();
+      others.forEach(other -> shard.sendWithoutWaiting(new ParticipantRequest.Abort(other.id)));
+      int inquiryCount = inDoubt.listResponses(Inquire.class).size();
+      shard.world.runFor(300);
+      assertThat(inDoubt.listResponses(Inquire.class).size() - inquiryCount).isBetween(1, 2);
+    }
+
+    inDoubt.commit();
+    assertThat(readStock(shard, 1)).isEqualTo(99);
   }
 
   private List<Transaction> joinAdds(int count) {

@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 final class BranchIndex<A extends Branch> {
   private static final int INITIAL_CAPACITY = 64;
 
+  /** The ring may span this many numbers, and {@link #MAX_SPAN_PER_BRANCH} for each branch. */
+  private static final int MIN_SPAN = 1024;
+
+  private static final int MAX_SPAN_PER_BRANCH = 4;
+
   private final SequenceRing<A> ring;
 
   /** The highest linked number of each hash bucket. */
@@ -41,9 +46,13 @@ final class BranchIndex<A extends Branch> {
     return ring.asCollection();
   }
 
-  /** Returns the branch with the lowest number, or null. */
-  @Nullable A findFirst() {
-    return ring.find(ring.getFirstNumber());
+  /** Returns the branch with the lowest number from {@code fromNumber} on, or null. */
+  @Nullable A findFirstFrom(long fromNumber) {
+    long number = ring.getFirstNumber() + Math.max(0, fromNumber - ring.getFirstNumber());
+    while (ring.isInRange(number) && ring.find(number) == null) {
+      number++;
+    }
+    return ring.find(number);
   }
 
   @Nullable A findByNumber(long number) {
@@ -72,6 +81,11 @@ final class BranchIndex<A extends Branch> {
     }
     branch.number = ring.add(branch);
     links[getIndex(branch.number)] = branch.hashAttempt();
+  }
+
+  /** Returns whether {@code branch} keeps the ring far larger than the branches need. */
+  boolean isFarBehind(Branch branch) {
+    return ring.getNextNumber() - branch.number > MIN_SPAN + (long) MAX_SPAN_PER_BRANCH * size();
   }
 
   /** Moves a branch behind all others. Its lock token then no longer finds it. */

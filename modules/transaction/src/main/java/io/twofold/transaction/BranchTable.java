@@ -8,6 +8,7 @@ import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.EventLoop;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -27,8 +28,13 @@ final class BranchTable<A extends Branch> {
   private final ShardRouter router;
   private final Inquirer inquirer;
 
-  /** In the order of their next inquiries. */
   private final BranchIndex<A> branches;
+
+  /** The branches from this number on are in the order of their next inquiries. */
+  private long firstUnvisitedNumber;
+
+  /** The numbers of the others, in that order. They keep them, which their commits name. */
+  private final LongArrayFIFOQueue visitedNumbers = new LongArrayFIFOQueue();
 
   /** For each coordinator shard, those of its highest known term. */
   private SeenSequences[] seenSequences = {};
@@ -47,6 +53,7 @@ final class BranchTable<A extends Branch> {
     this.router = context.router();
     this.inquirer = new Inquirer(loop, shard, context);
     this.branches = new BranchIndex<>(LockToken.getFirst(hostTerm));
+    this.firstUnvisitedNumber = LockToken.getFirst(hostTerm);
     setCoordinatorCount(context.getShardMap().getShardCount(Role.COORDINATOR));
   }
 
@@ -187,15 +194,31 @@ final class BranchTable<A extends Branch> {
       fenceBranches();
     }
     List<A> lingeringAttempts = new ArrayList<>();
-    for (A first = branches.findFirst();
-        first != null && first.nextInquiryTimeMs <= loop.nowMs();
-        first = branches.findFirst()) {
-      onLingering(first, lingeringAttempts);
+    for (A due; (due = takeDueBranch()) != null; ) {
+      onLingering(due, lingeringAttempts);
     }
     inquirer.onSweep(lingeringAttempts);
     if (branches.size() > 0) {
       scheduleSweep();
     }
+  }
+
+  private @Nullable A takeDueBranch() {
+    while (!visitedNumbers.isEmpty() && branches.findByNumber(visitedNumbers.firstLong()) == null) {
+      visitedNumbers.dequeueLong();
+    }
+    A visited = visitedNumbers.isEmpty() ? null : branches.findByNumber(visitedNumbers.firstLong());
+    if (visited != null && visited.nextInquiryTimeMs <= loop.nowMs()) {
+      visitedNumbers.dequeueLong();
+      return visited;
+    }
+    A unvisited = branches.findFirstFrom(firstUnvisitedNumber);
+    if (unvisited == null) {
+      return null;
+    }
+    boolean isDue = unvisited.nextInquiryTimeMs <= loop.nowMs();
+    firstUnvisitedNumber = unvisited.number + (isDue ? 1 : 0);
+    return isDue ? unvisited : null;
   }
 
   private void fenceBranches() {
@@ -212,7 +235,11 @@ final class BranchTable<A extends Branch> {
 
   private void onLingering(A branch, List<A> attemptsToAskAbout) {
     branch.nextInquiryTimeMs = loop.nowMs() + INQUIRY_INTERVAL_MS;
-    branches.renumber(branch);
+    if (branches.isFarBehind(branch)) {
+      branches.renumber(branch);
+    } else {
+      visitedNumbers.enqueue(branch.number);
+    }
     if (branch.mustYieldMemory()
         || (!branch.isPrepared
             && router.getAvailability(branch.getCoordinator())

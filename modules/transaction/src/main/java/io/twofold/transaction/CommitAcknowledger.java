@@ -75,7 +75,8 @@ public final class CommitAcknowledger {
       isBatchScheduled = false;
       return;
     }
-    loop.schedule(DELAY_MS, this::closeBatch);
+    // The shards of a loop share one wake-up.
+    loop.schedule(DELAY_MS - Math.floorMod(loop.nowMs(), DELAY_MS), this::closeBatch);
     List<Range> batch = ranges;
     ranges = new ArrayList<>();
     Arrays.fill(lastRangesByCoordinator, null);

@@ -39,3 +39,9 @@ The window does not help if the neighbour holds locks that ordinary transactions
 
 The background backlog more than doubled the syncs, since its transactions started between the ticks of the live ones. They now start at the ticks, and the smallest bulk window is a quarter of what it was.
 Aligning them always was wrong: beside light traffic without ticks, the bursts raised its latency to 11 ms where 8 is the aim, in `PriorityTest`.
+
+## A slow node and the client's limit
+
+On 12 machines at 600,000/s, three slow coordinator nodes queued requests until those filled the client's 65,536 permits, and calls for the healthy nodes failed too. Unsent calls already yielded their permits to new ones, but these had been sent.
+`NodeShares` now keeps a node's further transactions unsent once it has both its equal share and as many permits as are still free. One slow node then takes at most half of the limit, and three of twelve at most three quarters.
+A fixed equal share would waste the limit whenever leaders or latencies are uneven. The effect on separate machines was not measured.

@@ -16,9 +16,14 @@ final class CallTable {
   private int freeTagCount;
   private int usedTagCount;
   private int callCount;
+  private int permitCount;
 
   boolean isEmpty() {
     return callCount == 0;
+  }
+
+  int getPermitCount() {
+    return permitCount;
   }
 
   /** Returns the call's tag. */
@@ -30,6 +35,7 @@ final class CallTable {
     int tag = freeTagCount > 0 ? freeTags[--freeTagCount] : usedTagCount++;
     calls[tag] = call;
     callCount++;
+    permitCount += call.permitCount;
     return tag;
   }
 
@@ -39,7 +45,11 @@ final class CallTable {
   }
 
   void freeTag(int tag) {
-    callCount -= calls[tag] == null ? 0 : 1;
+    Call call = calls[tag];
+    if (call != null) {
+      callCount--;
+      permitCount -= call.permitCount;
+    }
     calls[tag] = null;
     freeTags[freeTagCount++] = tag;
   }
@@ -57,6 +67,7 @@ final class CallTable {
       if (call != null && filter.test(call)) {
         calls[tag] = null;
         removedCalls.add(call);
+        permitCount -= call.permitCount;
       }
     }
     callCount -= removedCalls.size();

@@ -75,6 +75,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   private final InFlightLimit inFlight;
   private final RetryBudget retryBudget;
   private final TickSchedule ticks;
+  private final NodeShares shares;
   private final AtomicLong retriedRequests = new AtomicLong();
   private final AtomicLong resends = new AtomicLong();
   private volatile List<String> addresses = List.of();
@@ -102,13 +103,15 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   private int silenceTicks = MIN_SILENCE_TICKS;
   private long lastSilenceTick;
 
-  /** All dispatchers share {@code inFlight}, {@code retryBudget} and {@code ticks}. */
+  /** All dispatchers share the last four arguments. */
   Dispatcher(
       EventLoop loop,
       ClientOptions options,
       InFlightLimit inFlight,
       RetryBudget retryBudget,
-      TickSchedule ticks) {
+      TickSchedule ticks,
+      NodeShares shares) {
+    this.shares = shares;
     this.ticks = ticks;
     this.retryBudget = retryBudget;
     this.loop = loop;
@@ -296,6 +299,11 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   }
 
   @Override
+  public int countLeadingNodes() {
+    return leaders.nodeCount();
+  }
+
+  @Override
   public void onRoutingChange() {
     List<NodeStream> ready = streams.values().stream().filter(NodeStream::isReady).toList();
     List<NodeStream> advertised =
@@ -410,6 +418,8 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
         checkLiveness(stream);
       }
     }
+    // A node's share also grows through timeouts, and through the replies of other streams.
+    readyStreams.forEach(NodeStream::flush);
     // Calls also leave a backlog between batches, by a timeout or a higher request limit.
     updateEvictablePermitCount();
   }
@@ -432,7 +442,8 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
 
   private void openStream(String address) {
     try {
-      streams.computeIfAbsent(address, unused -> new NodeStream(address, loop, options, this));
+      streams.computeIfAbsent(
+          address, unused -> new NodeStream(address, loop, options, shares, this));
     } catch (RuntimeException e) {
       // An exception would cancel the timer that ends calls at their timeout.
       lastFailure = GrpcErrors.fromGrpc(e, address);

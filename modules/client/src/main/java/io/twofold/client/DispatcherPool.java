@@ -45,8 +45,10 @@ final class DispatcherPool {
     inFlight =
         new InFlightLimit(options.maxInFlight(), options.maxBurstInFlight(), System.nanoTime());
     shardMap = status.createShardMap();
+    NodeShares shares = new NodeShares(options.maxInFlight());
     for (int i = 0; i < options.ioThreads(); i++) {
-      dispatchers.add(new Dispatcher(ioThreads.next(), options, inFlight, retryBudget, ticks));
+      dispatchers.add(
+          new Dispatcher(ioThreads.next(), options, inFlight, retryBudget, ticks, shares));
     }
     updateMembership(status);
     dispatchers.forEach(Dispatcher::start);

@@ -34,8 +34,8 @@ import java.util.function.Function;
  * thread.
  *
  * <p>gRPC would buffer any backlog in order. All calls but steps therefore wait here while the
- * connection is congested, and new transactions also at the node's request limit. Steps pass them,
- * and their timeout can end them unsent.
+ * connection is congested, and new transactions also at the node's request limit or its {@linkplain
+ * NodeShares share}. Steps pass them, and their timeout can end them unsent.
  *
  * <p>A paused node causes no TCP error, so silence while requests are in flight counts as failure.
  * Silence is counted in ticks, not in time, so that a pause of this process is not taken for one of
@@ -69,6 +69,8 @@ final class NodeStream {
 
     void onReplyBatchEnd();
 
+    int countLeadingNodes();
+
     /** The stream became ready, or its node's leadership changed. */
     void onRoutingChange();
 
@@ -86,6 +88,11 @@ final class NodeStream {
   private final ManagedChannel channel;
   private final CallStreamObserver<InputStream> sender;
   private final CallTable calls = new CallTable();
+  private final NodeShares.Account share;
+
+  /** The result of {@link NodeShares.Account#computeMaxPermits} for the running flush. */
+  private long maxSentPermits;
+
   private final UploadProgress upload = new UploadProgress();
   private final RoundTripEstimate roundTrip = new RoundTripEstimate();
   private final long openNanos = System.nanoTime();
@@ -109,7 +116,13 @@ final class NodeStream {
   private boolean isReady;
   private boolean isClosed;
 
-  NodeStream(String address, EventLoop loop, ClientOptions clientOptions, Listener listener) {
+  NodeStream(
+      String address,
+      EventLoop loop,
+      ClientOptions clientOptions,
+      NodeShares shares,
+      Listener listener) {
+    this.share = shares.openAccount(address);
     this.address = address;
     this.loop = loop;
     this.listener = listener;
@@ -170,6 +183,8 @@ final class NodeStream {
 
   /** Sends the added calls, except for those that must wait. Returns whether any. */
   boolean flush() {
+    share.setPermits(calls.getPermitCount());
+    maxSentPermits = share.computeMaxPermits(listener.countLeadingNodes());
     boolean hasSent = false;
     while (!isClosed) {
       if (hasSendableCall() && sender.isReady()) {
@@ -186,6 +201,7 @@ final class NodeStream {
       sendBatch();
       hasSent = true;
     }
+    share.setPermits(calls.getPermitCount());
     return hasSent;
   }
 
@@ -278,6 +294,7 @@ final class NodeStream {
       isClosed = true;
       channel.shutdownNow();
       List<Call> unansweredCalls = calls.removeIf(call -> true);
+      share.setPermits(0);
       if (isSilentOrSlow) {
         unansweredCalls.forEach(this::recordFailover);
       }
@@ -286,7 +303,10 @@ final class NodeStream {
   }
 
   private boolean hasSendableCall() {
-    return !unsentQueries.isEmpty() || (!unsentCalls.isEmpty() && sentCount < requestLimit);
+    return !unsentQueries.isEmpty()
+        || (!unsentCalls.isEmpty()
+            && sentCount < requestLimit
+            && calls.getPermitCount() < maxSentPermits);
   }
 
   private void write(Call call, long nowNanos) {
@@ -400,6 +420,10 @@ final class NodeStream {
         }
       } finally {
         replies.clear();
+        share.setPermits(calls.getPermitCount());
+        if (!unsentCalls.isEmpty()) {
+          executeUnlessStopping(NodeStream.this::flush);
+        }
         listener.onReplyBatchEnd();
       }
     }

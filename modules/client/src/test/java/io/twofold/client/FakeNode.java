@@ -73,6 +73,9 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
   /** The shards that each new stream does not claim. */
   volatile int leaderlessShardCount;
 
+  /** Nor does it claim the shards from this index on. */
+  volatile int ledShardEnd = Integer.MAX_VALUE;
+
   /** If positive, the size of an immediate reply to each backup message. */
   volatile int backupReplyBytes;
 
@@ -255,7 +258,7 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
     streams.add(stream);
     Proto.ReplyBatch.Builder greeting =
         Proto.ReplyBatch.newBuilder().setRequestLimit(initialRequestLimit);
-    IntStream.range(leaderlessShardCount, shardCount)
+    IntStream.range(leaderlessShardCount, Math.min(shardCount, ledShardEnd))
         .forEach(greeting.getLeadershipBuilder()::addCoordinatorShards);
     if (acceptsTemplates) {
       greeting.getCapabilitiesBuilder().setAcceptsTemplates(true);

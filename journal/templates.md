@@ -59,3 +59,30 @@ Unary gRPC keeps the views for each kind and store: finding its template would c
 
 A token with a scope paid for two more passes over each request, for foreign keys. Their result must not be kept for a template, because a null reference is allowed where another value is not.
 `ScopePlans` instead remembers, for a scope and a catalog, that no foreign key leaves the scope. Its gain was not measured.
+
+## Where the rest goes
+
+The profile after templates, at 150,000 check-ins a second with 5% reads, in µs.
+
+| A node's gRPC threads | 5.7 | Next |
+|---|--:|---|
+| Canonical JSON: numbers 0.17, sorting 0.15, strings 0.08 | 0.55 | It defines the fingerprint |
+| The other work of the stores' binders | 0.58 | |
+| `WorkBuilder`: SHA-256 0.24, XXH3 0.09, copies and arrays 0.48 | 0.81 | Write commands straight into the parts. Compute XXH3 only for an outcome of version 6. |
+| Opening the request and loading arguments | 0.44 | |
+| Routing, with the outcome's key | 0.36 | The key is now copied from the id's bytes; not measured |
+| Results of reads: decoding, sizing, encoding | 0.46 | Pass a document's bytes on without a `String` |
+| Sending replies | 0.70 | Half is the system call. Each wave, and each group of reads, is a message. |
+| Receiving, and the selector | 0.64 | |
+| The rest, in no method above 0.2 | 1.2 | |
+
+| The generator's process | 6.1 | Next |
+|---|--:|---|
+| The generator itself, with its callbacks and statistics | 2.0 | |
+| Encoding, of which strings are 0.34 | 1.1 | |
+| Copying into batches, and sending | 0.8 | |
+| The selector and parking of the I/O threads | 0.8 | Under ticks they wake for each reply message, and could sleep for a `BatchInterval` after it |
+| Reading replies and completing futures | 0.7 | |
+| The rest | 0.7 | |
+
+All of these together might save 1.5 µs. A hot loop binds in half of the cluster's time, so the larger part is cold caches between bursts.

@@ -62,6 +62,17 @@ A fixed number of callers sends less if each waits for a tick. No threshold of t
 So `TickSchedule` tests for the harm itself. It starts ticks only at a steady rate, ends them if the rate falls by 12%, and repeats the comparison at intervals that double up to 16 s.
 The phase of the arrivals would show such callers too, but not once their latencies vary by a whole period. It was not built.
 
+`bench interfaces` has 256 such callers. One cold run of each build gave these rates, and single callers' latencies differed as little in both directions.
+
+| Per second: 0.7.0, then with ticks and cohorts | Java client | Unary gRPC | HTTP | HTTP batch |
+|---|---|---|---|---|
+| `check_in` | 7,800; 6,300 | 7,100; 5,800 | 4,800; 4,700 | 10,000; 15,000 |
+| `get_row` | 66,800; 64,500 | 35,800; 29,600 | 14,900; 15,400 | 44,100; 51,900 |
+| `interactive`, which never waits for a tick | 15,800; 17,800 | 7,700; 10,300 | 4,000; 5,200 | 4,500; 4,800 |
+| `add_to_1000_rows` | 534; 507 | 492; 429 | 324; 222 | 245; 282 |
+
+The interactive row shows the noise, about 30%. So this excludes only a large loss.
+
 ## What did not help
 
 All at 40,000/s, in the same way.
@@ -77,3 +88,18 @@ All at 40,000/s, in the same way.
 
 My guess was that staggered waves and timers made the remaining frames. A count by content showed otherwise: **the 5% of reads made about 45% of them.**
 A coordinator sent 1,020 frames a second for commits, 670 for confirmations, 610 for releases, 560 for first steps, 550 for appends and 500 for ReadIndex heartbeats, each of which has a reply.
+
+## What remains at 40,000/s
+
+With ticks of 10 ms and cohorts, `bench checkin` took 6.2 cores with the JIT, at a p99 of 29 ms, in one run beside 18 busy cores. **The target of 4 cores is not reached.**
+A profile at ticks of 8 ms, before cohorts, had 169 µs for each check-in:
+
+| Part | µs | What would cut it |
+|---|--:|---|
+| Peer sockets in the kernel | 25 | Fewer frames: 300 for each tick, where one wave of each stage needs about 110 |
+| The peer network in Java | 15 | The same. It is 15 µs a frame, spread over 60 methods with cold caches, none above 0.5 µs of a check-in. |
+| Log writes and syncs | 18 | Each sync blocks for the data, for the inode and for the flush. The inode's write is 1.6 µs. |
+| Loops, timers and heartbeats | 10 | The topology's heartbeat is 1.5 of it. |
+| Wake-ups | 8 | A paced thread wakes even if its last iteration found nothing: 3 µs. Not tried. |
+| JIT, 30 s after the start | 21 | It falls to a third within another minute. |
+| The transactions' own work, and gRPC | 72 | |

@@ -2,25 +2,16 @@ package io.twofold.coordinator;
 
 import static io.twofold.coordinator.Enlistments.NOT_FOUND;
 import static io.twofold.coordinator.Enlistments.POSTPONED;
-import static io.twofold.coordinator.Enlistments.READ;
-import static io.twofold.coordinator.Enlistments.WITHHOLDING;
 import static io.twofold.coordinator.Enlistments.WRITTEN;
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.model.ErrorCode;
-import io.twofold.model.Limits;
-import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.Invariants;
 import io.twofold.transaction.AttemptRef;
-import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.LockToken;
-import io.twofold.transaction.MemberRejections;
 import io.twofold.transaction.ParticipantRequest.Mode;
 import io.twofold.transaction.ParticipantResponse;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +38,7 @@ public final class Attempt implements AttemptRef {
 
   final Transaction transaction;
   final Enlistments participants = new Enlistments();
+  final Replies replies;
   private final Rounds rounds;
   private final Coordinator coordinator;
   private final long sequence;
@@ -55,12 +47,10 @@ public final class Attempt implements AttemptRef {
   private Work work = Work.NONE;
   private long deadlineMs;
   private long catalogVersion;
-  private long participantStamp;
   private int stepCount;
 
   private int endedHoldCountAtConfirm;
   private boolean isLastStep;
-  private boolean isStepConfirmed;
   private boolean isPreparing;
 
   /** Whether this is a read that the {@link ReadScheduler} may defer, and that has met no lock. */
@@ -70,23 +60,16 @@ public final class Attempt implements AttemptRef {
 
   private @Nullable StepAdmission admission;
   private @Nullable TracedCalls tracedCalls;
-  private @Nullable StepResults results;
   private @Nullable TermConfirmation termConfirmation;
-  private @Nullable TransactionError rejection;
 
   /** Null until a step has a write that may need probes. */
   private @Nullable ProbeRound probeRound;
-
-  /** What all participants have rejected in a write group. */
-  private @Nullable MemberRejections rejectedMembers;
-
-  /** Maps each of the {@code Executed.uncomparedShards} to the participant that has named it. */
-  private @Nullable Map<ShardId, ShardId> reportersByUncomparedShard;
 
   Attempt(Transaction transaction, long sequence) {
     this.transaction = transaction;
     this.coordinator = transaction.coordinator;
     this.sequence = sequence;
+    this.replies = new Replies(participants, coordinator.resultMemory);
     this.rounds = new Rounds(this, coordinator, participants);
   }
 
@@ -108,7 +91,7 @@ public final class Attempt implements AttemptRef {
   /** Runs a step. The last step also prepares every participant that the attempt has written to. */
   void runStep(Work work, boolean isLastStep, long deadlineMs) {
     Invariants.check(phase == Phase.IDLE, "an attempt runs one step at a time");
-    releaseResults();
+    replies.releaseResults();
     tracedCalls = transaction.listTracedCalls();
     stepCount++;
     coordinator.loop.recordStep(stepCount == 1 && transaction.isCommitting());
@@ -133,7 +116,7 @@ public final class Attempt implements AttemptRef {
     isLastStep = true;
     isPreparing = true;
     phase = Phase.EXECUTING;
-    participantStamp = cohort.participantStamp;
+    replies.participantStamp = cohort.participantStamp;
     participants.copyRange(
         cohort.participants, cohort.getStartIndex(member), cohort.getEndIndex(member));
     rounds.resumeMember(cohort);
@@ -172,10 +155,7 @@ public final class Attempt implements AttemptRef {
       case ParticipantResponse.Confirmed confirmed -> {
         int index = rounds.markAnswered(confirmed.participant().code(), confirmed.requestNumber());
         if (index != NOT_FOUND) {
-          if (participants.hasFlag(index, WITHHOLDING)) {
-            participants.setFlag(index, WITHHOLDING, false);
-            requireNonNull(results).addFetched(index, confirmed.results());
-          }
+          replies.addConfirmed(index, confirmed);
           advanceIfAnswered();
         }
       }
@@ -223,8 +203,8 @@ public final class Attempt implements AttemptRef {
     if (admission != null) {
       admission.onTick();
     } else if (rounds.getAwaitedCount() > 0) {
-      long resultBytes = results == null ? 0 : results.getReservedBytes();
-      rounds.checkRound(phase == Phase.EXECUTING ? work.parts().length : resultBytes);
+      rounds.checkRound(
+          phase == Phase.EXECUTING ? work.parts().length : replies.getReservedResultBytes());
     }
   }
 
@@ -239,7 +219,7 @@ public final class Attempt implements AttemptRef {
     if (getRequestNumber() == 1
         || endedHoldCountAtConfirm == coordinator.decisionGate.getEndedHoldCount()
         || participants.getVoteCount() == 0
-        || !hasUnconfirmedRead()) {
+        || !replies.hasUnconfirmedRead()) {
       return false;
     }
     startRound(Phase.CONFIRMING);
@@ -249,7 +229,7 @@ public final class Attempt implements AttemptRef {
   /** Ends the attempt with the intention to commit. */
   void endForCommit() {
     Invariants.check(
-        phase == Phase.IDLE && isLastStep && rejection == null,
+        phase == Phase.IDLE && isLastStep && !replies.isRejected(),
         "only a fully voted attempt commits");
     phase = Phase.ENDED;
     decisionStartMs = coordinator.loop.nowMs();
@@ -282,7 +262,7 @@ public final class Attempt implements AttemptRef {
   }
 
   int preloadFields() {
-    return rounds.getAwaitedCount() + participants.count() + (results == null ? 0 : 1);
+    return rounds.getAwaitedCount() + participants.count() + (replies.isRejected() ? 1 : 0);
   }
 
   /** Reads what a decision needs if one more answer may cause it, for {@link AttemptPreloader}. */
@@ -320,35 +300,17 @@ public final class Attempt implements AttemptRef {
     return deadlineMs;
   }
 
-  /** Returns the highest feed stamp that a participant has reported. */
-  long getParticipantStamp() {
-    return participantStamp;
-  }
-
   /** Returns the results of the step that has succeeded, without the empty ones. */
   List<ShardResult> getResults() {
     if (probeRound != null && probeRound.isProbing()) {
       return probeRound.getClientResults();
     }
-    return results == null ? List.of() : results.getCollected();
-  }
-
-  /** Like {@link #getResults}, which must not be empty, for each of a group's {@code works}. */
-  List<List<ShardResult>> splitResults(List<Work> works) {
-    return requireNonNull(results).splitByMember(works, participants);
-  }
-
-  /** Returns the memory of the latest step's results to the node's budget. */
-  void releaseResults() {
-    if (results != null) {
-      results.release();
-      results = null;
-    }
+    return replies.getCollectedResults();
   }
 
   private void close() {
     coordinator.table.removeAttempt(this);
-    releaseResults();
+    replies.releaseResults();
     if (probeRound != null) {
       probeRound.close();
     }
@@ -381,7 +343,7 @@ public final class Attempt implements AttemptRef {
         transaction instanceof OneShotTransaction
             && transaction.key == null
             && coordinator.readScheduler.onReadStarted();
-    isStepConfirmed = false;
+    replies.startStep();
     rounds.startStep();
     if (tracedCalls != null && !work.isEmpty()) {
       tracedCalls.recordAdmission(getCoordinator(), nowMs);
@@ -414,10 +376,6 @@ public final class Attempt implements AttemptRef {
     return catalogVersion;
   }
 
-  boolean isRejected() {
-    return rejection != null;
-  }
-
   Mode getMode(int index) {
     if (isLastStep && participants.hasFlag(index, WRITTEN)) {
       return Mode.PREPARE;
@@ -426,14 +384,10 @@ public final class Attempt implements AttemptRef {
   }
 
   private void onExecuted(int index, ParticipantResponse.Executed executed) {
-    participants.setLockToken(index, executed.lockToken());
+    replies.addExecuted(index, executed, getMode(index), transaction.isGroupRunning());
     if (termConfirmation != null && termConfirmation.lockToken != executed.lockToken()) {
       // R105: the request ran again on another leader, possibly after that confirmation.
       termConfirmation = null;
-    }
-    participantStamp = Math.max(participantStamp, executed.stamp());
-    if (!executed.uncomparedShards().isEmpty()) {
-      addUncomparedShards(executed);
     }
     boolean isVote = executed.voteTokenView().length() > 0;
     long durationMs = coordinator.loop.nowMs() - rounds.getSentAtMs();
@@ -441,80 +395,13 @@ public final class Attempt implements AttemptRef {
       tracedCalls.recordResponse(executed.participant(), isVote, durationMs);
     }
     if (isVote) {
-      participants.addVote(index, executed.voteTokenView());
       coordinator.stageTimers.recordIfSampled(
           sequence, StageTimers.getVoteStage(executed.participant()), durationMs);
     }
-    if (executed.deferredBytes() > 0 || CommandResults.countBytes(executed.results()) > 0) {
-      if (results == null) {
-        results = new StepResults(coordinator.resultMemory, participants.count());
-      }
-      results.add(index, executed.results(), executed.deferredBytes());
-      participants.setFlag(index, WITHHOLDING, executed.deferredBytes() > 0);
-    }
-    Mode mode = getMode(index);
-    TransactionError error = executed.rejection();
-    // R12: a rejection reveals state, and what one step has confirmed, each later step confirms
-    // again.
-    boolean hasRevealedState =
-        participants.hasFlag(index, READ) || mode == Mode.CONFIRM || error != null;
-    // R13: a prepare makes reads durable, except for those that the participant reports.
-    boolean areReadsDurable = mode == Mode.PREPARE && error == null;
-    participants.setFlag(
-        index, READ, executed.needsConfirmation() || (hasRevealedState && !areReadsDurable));
-    isStepConfirmed = mode == Mode.CONFIRM && !executed.needsConfirmation();
-    if (error != null
-        && (rejection == null || error.operationIndex() < rejection.operationIndex())) {
-      rejection = error;
-    }
-    if (error != null && transaction.isGroupRunning()) {
-      addRejectedMembers(error, executed.rejectedMembers());
-    }
-  }
-
-  private void addUncomparedShards(ParticipantResponse.Executed executed) {
-    if (reportersByUncomparedShard == null) {
-      reportersByUncomparedShard = new TreeMap<>();
-    }
-    for (ShardId shard : executed.uncomparedShards()) {
-      reportersByUncomparedShard.put(shard, executed.participant());
-    }
-  }
-
-  /** Two participants that have not been compared could show half of a lost transaction. */
-  private boolean refuseIfUncompared(Map<ShardId, ShardId> reportersByShard) {
-    for (int index = 0; index < participants.count(); index++) {
-      ShardId shard = ShardId.fromCode(participants.getShardCode(index));
-      ShardId reporter = reportersByShard.get(shard);
-      if (reporter != null) {
-        refuse(
-            ErrorCode.UNAVAILABLE,
-            "shard %s has restarted, and awaits the nodes of %s to confirm that it has lost nothing"
-                .formatted(reporter, shard));
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private void addRejectedMembers(TransactionError error, @Nullable MemberRejections members) {
-    if (rejectedMembers == null) {
-      rejectedMembers = new MemberRejections();
-    }
-    rejectedMembers.addRejection(error, false);
-    if (members != null) {
-      rejectedMembers.addAll(members);
-    }
-  }
-
-  /** Returns null unless a participant has rejected a member of a group. */
-  @Nullable MemberRejections getRejectedMembers() {
-    return rejectedMembers;
   }
 
   void advanceIfAnswered() {
-    if (rounds.getAwaitedCount() > 0
-        || (reportersByUncomparedShard != null && refuseIfUncompared(reportersByUncomparedShard))) {
+    if (rounds.getAwaitedCount() > 0 || refuseIfError(replies.findUncomparedRefusal())) {
       return;
     }
     if (participants.hasFlagOnAny(POSTPONED)) {
@@ -522,22 +409,14 @@ public final class Attempt implements AttemptRef {
       return;
     }
     // No client sees a rejection that may rest on another member's write.
-    if (phase == Phase.CONFIRMING
-        || (rejectedMembers != null && !rejectedMembers.hasIndependentError())) {
+    if (phase == Phase.CONFIRMING || replies.hasOnlyDependentRejections()) {
       finishStep();
       return;
     }
-    if (results != null && rejection == null) {
-      if (results.exceedsLimit()) {
-        rejection =
-            new TransactionError(
-                ErrorCode.TOO_LARGE, "results exceed " + Limits.MAX_RESULT_BYTES + " bytes");
-      } else if (!results.reserveDeferred()) {
-        refuse(ErrorCode.OVERLOADED, "unsent results fill buffer_budget on the coordinator node");
-        return;
-      }
+    if (refuseIfError(replies.admitResults())) {
+      return;
     }
-    if (!hasUnconfirmedRead() && (results == null || !participants.hasFlagOnAny(WITHHOLDING))) {
+    if (!replies.hasUnconfirmedRead() && !replies.hasWithheldResults()) {
       finishStep();
     } else if (isDeferrable) {
       phase = Phase.AWAITING_COHORT;
@@ -545,6 +424,13 @@ public final class Attempt implements AttemptRef {
     } else {
       startRound(Phase.CONFIRMING);
     }
+  }
+
+  private boolean refuseIfError(@Nullable TransactionError error) {
+    if (error != null) {
+      transaction.onRefused(error);
+    }
+    return error != null;
   }
 
   private void confirmDeferred() {
@@ -555,11 +441,6 @@ public final class Attempt implements AttemptRef {
 
   boolean isDeferrable() {
     return isDeferrable;
-  }
-
-  /** Returns whether a read is not confirmed since the last lock was granted (R12, R13). */
-  private boolean hasUnconfirmedRead() {
-    return !isStepConfirmed && participants.hasFlagOnAny(READ);
   }
 
   /**
@@ -583,7 +464,7 @@ public final class Attempt implements AttemptRef {
   }
 
   private boolean needsTermConfirmation() {
-    return transaction.key == null || (rejection == null && !transaction.isCommitting());
+    return transaction.key == null || (!replies.isRejected() && !transaction.isCommitting());
   }
 
   private TermConfirmation getOrStartTermConfirmation() {
@@ -597,22 +478,18 @@ public final class Attempt implements AttemptRef {
     termConfirmation = null;
     phase = Phase.IDLE;
     // A step that succeeds again after a cut has already collected its results.
-    if (results != null && !work.isEmpty()) {
-      results.collect(work, participants);
+    if (!work.isEmpty()) {
+      replies.collectResults(work);
     }
     work = Work.NONE;
+    TransactionError rejection = replies.getRejection();
     if (rejection != null) {
       transaction.onRejected(probeRound == null ? rejection : ProbeRound.toClientError(rejection));
     } else if (probeRound != null && probeRound.isListing()) {
-      StepResults firstResults = results;
-      results = null;
-      probeRound.startProbing(firstResults, catalogVersion, probes -> runWork(probes, true));
+      probeRound.startProbing(
+          replies.takeResults(), catalogVersion, probes -> runWork(probes, true));
     } else {
       transaction.onStepSucceeded();
     }
-  }
-
-  private void refuse(ErrorCode code, String message) {
-    transaction.onRefused(new TransactionError(code, message));
   }
 }

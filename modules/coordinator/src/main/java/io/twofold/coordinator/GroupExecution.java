@@ -105,7 +105,7 @@ final class GroupExecution {
     List<List<ShardResult>> resultsByMember =
         leader.attempt.getResults().isEmpty()
             ? Collections.nCopies(members.size(), List.of())
-            : leader.attempt.splitResults(listWorks());
+            : leader.attempt.replies.splitResults(listWorks());
     long loggedBytes = 0;
     long maxLoggedBytes = coordinator.loop.getLimit(MAX_LOGGED_BYTES);
     for (int index = 0; index < members.size() && loggedBytes <= maxLoggedBytes; index++) {
@@ -144,7 +144,7 @@ final class GroupExecution {
    */
   void onRejected() {
     Attempt rejected = leader.attempt;
-    MemberRejections rejections = rejected.getRejectedMembers();
+    MemberRejections rejections = rejected.replies.getRejectedMembers();
     replaceAttempts();
     if (rejections == null) {
       // A rejection for the size of the results names no member.

@@ -192,7 +192,7 @@ final class InteractiveTransaction extends Transaction {
     feedWrites.forEach(writes::put);
     feedWrites.clear();
     return coordinator.feed.append(
-        attempt.getParticipantStamp(),
+        attempt.replies.participantStamp,
         requireNonNull(id),
         commitTimeMs,
         boundVersion,
@@ -225,7 +225,7 @@ final class InteractiveTransaction extends Transaction {
         && coordinator.loop.nowMs() - lastStepEndMs >= LARGE_RESULT_RETENTION_MS) {
       retainedResults.clear();
       retainedResultBytes = 0;
-      attempt.releaseResults();
+      attempt.replies.releaseResults();
     }
     if (activeCall == null && coordinator.loop.nowMs() >= leaseEndMs) {
       refuse(

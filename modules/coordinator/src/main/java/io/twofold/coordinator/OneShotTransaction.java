@@ -168,7 +168,7 @@ final class OneShotTransaction extends Transaction {
     }
     long stamp =
         coordinator.feed.append(
-            attempt.getParticipantStamp(),
+            attempt.replies.participantStamp,
             requireNonNull(id),
             commitTimeMs,
             work.catalogVersion(),

@@ -229,7 +229,8 @@ final class Rounds {
   private Message createRequest(int index) {
     long lockToken = participants.getLockToken(index);
     if (!attempt.isExecuting()) {
-      boolean fetchesResults = participants.hasFlag(index, WITHHOLDING) && !attempt.isRejected();
+      boolean fetchesResults =
+          participants.hasFlag(index, WITHHOLDING) && !attempt.replies.isRejected();
       return new ParticipantRequest.Confirm(
           attempt.attempt(), requestNumber, lockToken, fetchesResults, attempt.isDeferrable());
     }

@@ -72,6 +72,19 @@ Sending the `Confirm` with the batch is not enough: a follower answers a new rea
 
 **Sampling profilers are biased under ticks.** CPU timers fire on the kernel's 4 ms tick, which is locked in phase with a tick of 8 ms. A profile had 6.7 µs for loops that used 9.9, and nearly missed the start of each burst. The tables use `schedstat`.
 
+## At saturation
+
+Offered 300,000/s on 14 cores, the first version committed 196,000/s, and only 6% of those as members. The others had waited for credit, or locked their rows first because deadlocks had come in a burst.
+The coordinator loops took 11.9 µs, much of it in the hash maps of old attempts. Now a waiter becomes a member when it is admitted, and a member can postpone its documents.
+
+On 12 machines offered 600,000/s, three coordinators with CPU steal or long run queues held their transactions for 129 to 232 ms for credit, and the others for 4 to 36 ms.
+I blamed the credit windows, but the one loop that ran each of those shards was 90 to 99% busy, against 42 to 50% on the fast machines. The windows had two faults all the same:
+
+- **A window that one `Votes` answered could not grow.** The next timed request was the first of an empty window, so the estimated rate was one request for each round trip. Behind a round trip of 200 ms a window stayed at 32, where it had reached 499. The sample now counts its whole batch.
+- **They took a slow coordinator for slow participants.** A vote took about 35 ms more than the coordinator's own decision: 42 and 8 ms on an idle machine, 99 and 63 ms on the slowest. The decision's delay now counts as unqueued, and a delay below 500 ms costs a window at most a quarter. Only unit tests show this change's effect.
+
+That run had 12 coordinator shards and committed 555,000/s. With 72, the former default, a run of the same commit on those machines had 441,000/s. `init` now creates two for each host, so that a loop has half of that load.
+
 ## Waves against exclusion
 
 The other design decides a whole cohort at once. After twice the average time to a member's last vote, and 10 to 70 ms, it aborts the members that lack a vote and runs them again alone.

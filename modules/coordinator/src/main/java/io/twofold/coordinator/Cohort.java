@@ -1,5 +1,7 @@
 package io.twofold.coordinator;
 
+import static io.twofold.coordinator.Enlistments.AWAITED;
+import static io.twofold.coordinator.Enlistments.NOT_FOUND;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -126,6 +128,12 @@ final class Cohort {
     return participants.countFlagged(
             Enlistments.POSTPONED, getStartIndex(member), getEndIndex(member))
         > 0;
+  }
+
+  /** Returns the index of a member's participant that has yet to vote, or {@code NOT_FOUND}. */
+  int findAwaitedIndex(int member, int shardCode) {
+    int index = participants.findIndex(shardCode, getStartIndex(member), getEndIndex(member));
+    return index != NOT_FOUND && participants.hasFlag(index, AWAITED) ? index : NOT_FOUND;
   }
 
   void countRequest(int member) {

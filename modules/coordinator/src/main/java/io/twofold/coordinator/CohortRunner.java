@@ -15,11 +15,14 @@ import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.transaction.AttemptId;
+import io.twofold.transaction.AttemptRef;
 import io.twofold.transaction.ParticipantRequest.Mode;
 import io.twofold.transaction.ParticipantResponse.Executed;
+import io.twofold.transaction.ParticipantResponse.Waiting;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one-shot writes as members of a {@link Cohort}, for as long as each participant votes yes
@@ -60,7 +63,7 @@ final class CohortRunner {
             .register(meters);
     promotionCounter =
         Counter.builder("twofold.coordinator.cohort.promotions")
-            .description("Members that left their cohort for a wait, result, rejection or resend")
+            .description("Members that left their cohort for a result, rejection, resend or delay")
             .register(meters);
   }
 
@@ -158,16 +161,14 @@ final class CohortRunner {
    * #decideVoted} before anything else.
    */
   boolean tryAcceptVote(Executed vote) {
-    Cohort cohort = vote.term() == coordinator.term ? cohorts.findCohort(vote.sequence()) : null;
+    Cohort cohort = findCohort(vote);
     if (cohort == null || !isPlainYes(vote) || isPromotionForced()) {
       return false;
     }
     int member = (int) (vote.sequence() - cohort.firstSequence);
     Enlistments participants = cohort.participants;
-    int index =
-        participants.findIndex(
-            vote.participantCode(), cohort.getStartIndex(member), cohort.getEndIndex(member));
-    if (index == NOT_FOUND || !participants.hasFlag(index, AWAITED)) {
+    int index = cohort.findAwaitedIndex(member, vote.participantCode());
+    if (index == NOT_FOUND) {
       return false;
     }
     participants.setFlag(index, AWAITED, false);
@@ -217,6 +218,29 @@ final class CohortRunner {
     votedCohorts.clear();
     votedMembers.clear();
     votedCalls.clear();
+  }
+
+  /** Returns the credit of a member that waits for a lock, or false if there is no such member. */
+  boolean tryRecordLockWait(Waiting waiting) {
+    Cohort cohort = findCohort(waiting);
+    if (cohort == null) {
+      return false;
+    }
+    int shardCode = waiting.participant().code();
+    int index =
+        cohort.findAwaitedIndex((int) (waiting.sequence() - cohort.firstSequence), shardCode);
+    if (index != NOT_FOUND) {
+      coordinator
+          .credits
+          .getWindow(shardCode)
+          .recordLockWait(cohort.participants.getSendSequence(index), loop.nowMs());
+      coordinator.credits.resumeWaiters(shardCode);
+    }
+    return true;
+  }
+
+  private @Nullable Cohort findCohort(AttemptRef attempt) {
+    return attempt.term() == coordinator.term ? cohorts.findCohort(attempt.sequence()) : null;
   }
 
   /** See {@link CohortTable.Promoter}. */

@@ -299,7 +299,7 @@ public final class Coordinator {
 
   private void onTick() {
     links.onTick();
-    credits.onTick();
+    credits.onTick(commitDelivery.getDecisionDelayMs());
     cohortRunner.onTick();
     readScheduler.onTick();
     table.sweep();

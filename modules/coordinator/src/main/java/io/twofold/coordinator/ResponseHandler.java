@@ -53,6 +53,11 @@ final class ResponseHandler implements MessageHandler {
           answerInquiry(senderNodeId, inquiry);
         }
       }
+      case ParticipantResponse.Waiting waiting -> {
+        if (!coordinator.cohortRunner.tryRecordLockWait(waiting)) {
+          passToAttempt(waiting);
+        }
+      }
       default -> passToAttempt(response);
     }
     coordinator.reportBacklog();

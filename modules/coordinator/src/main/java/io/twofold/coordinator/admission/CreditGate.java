@@ -189,7 +189,8 @@ public final class CreditGate {
     }
   }
 
-  public void onTick() {
+  /** See {@link CreditWindow#setExternalDelays} for {@code decisionDelayMs}. */
+  public void onTick(long decisionDelayMs) {
     long nowMs = links.nowMs();
     int backlogShare = Math.ceilDiv(maxQueuedRequests, links.getParticipants().size());
     double decayFactor = Math.max(0, 1 - (double) (nowMs - lastTickMs) / BACKLOG_HORIZON_MS);
@@ -197,7 +198,7 @@ public final class CreditGate {
       int shardCode = participant.code();
       ParticipantState state = getState(shardCode);
       CreditWindow window = state.window;
-      window.setZoneRoundTripMs(links.getZoneRoundTripMs());
+      window.setExternalDelays(links.getZoneRoundTripMs(), decisionDelayMs);
       if (links.hasLeaderChangedSince(shardCode, lastTickMs + 1)) {
         window.recordLeaderChange();
       }

@@ -14,6 +14,12 @@ public final class CreditWindow {
   private static final double BASE_DELAY_FACTOR = 1.5;
   private static final int MIN_LIMIT = 4;
 
+  /** Short of a long queue, one sample lowers the limit to no less than this fraction. */
+  private static final double MIN_DECREASE_FACTOR = 0.75;
+
+  /** A coordinator whose own log stalls must not open its windows without bound. */
+  private static final int MAX_OWN_DELAY_MS = 150;
+
   /** A window below its initial limit grows until the queue exceeds the target by this much. */
   private static final int SMALL_WINDOW_EXTRA_QUEUE_MS = 150;
 
@@ -41,7 +47,9 @@ public final class CreditWindow {
   private final int initialLimit;
   private double limit;
   private long baseDelayMs = Integer.MAX_VALUE;
-  private long zoneRoundTripMs;
+
+  /** No vote is faster, whatever the shortest delay was. */
+  private long minDelayMs;
 
   /** All send sequences wrap around, so only their differences are meaningful. */
   private int lastSentSequence;
@@ -55,6 +63,7 @@ public final class CreditWindow {
   private int sampleInFlightCount;
 
   private int sampleSequence;
+  private double sampleStartLimit;
   private long sampleStartMs;
   private long sampleQueuedUntilMs;
 
@@ -91,8 +100,16 @@ public final class CreditWindow {
     return countInFlight() < limit && !(writes && isCongested) && !isSilent();
   }
 
-  void setZoneRoundTripMs(long roundTripMs) {
-    zoneRoundTripMs = roundTripMs;
+  /**
+   * Sets the delays that no queue of the participant causes, and that a smaller window would not
+   * shorten.
+   *
+   * @param zoneRoundTripMs once a near zone fails, each vote awaits the farthest one
+   * @param decisionDelayMs the time that the coordinator's own log takes to commit. On a slow
+   *     machine it grows like the time that requests and votes spend there.
+   */
+  void setExternalDelays(long zoneRoundTripMs, long decisionDelayMs) {
+    minDelayMs = Math.max(zoneRoundTripMs, Math.min(decisionDelayMs, MAX_OWN_DELAY_MS));
   }
 
   boolean isSilent() {
@@ -141,7 +158,11 @@ public final class CreditWindow {
       sampleInFlightCount = countInFlight();
       sampleSequence = lastSentSequence;
       sampleStartMs = nowMs;
+      sampleStartLimit = limit;
       overdueAnswerMs = Long.MAX_VALUE;
+    } else if (nowMs == sampleStartMs) {
+      // The rest of its batch is answered with it, so its delay is that of all.
+      sampleInFlightCount = Math.max(sampleInFlightCount, countInFlight());
     }
     return lastSentSequence;
   }
@@ -292,9 +313,8 @@ public final class CreditWindow {
     return getUnqueuedDelayMs() + TARGET_QUEUE_MS;
   }
 
-  /** Once a near zone fails, each vote awaits the farthest one, whatever the shortest delay was. */
   private double getUnqueuedDelayMs() {
-    return BASE_DELAY_FACTOR * (double) Math.max(baseDelayMs, zoneRoundTripMs);
+    return BASE_DELAY_FACTOR * (double) Math.max(baseDelayMs, minDelayMs);
   }
 
   /**
@@ -308,7 +328,8 @@ public final class CreditWindow {
       return estimate;
     }
     double floor = Math.max(limit, estimate + ratePerMs * SMALL_WINDOW_EXTRA_QUEUE_MS);
-    return Math.max(estimate, Math.min(floor, initialLimit));
+    return Math.max(
+        estimate, Math.max(Math.min(floor, initialLimit), MIN_DECREASE_FACTOR * sampleStartLimit));
   }
 
   private int countInFlight() {

@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * to different participants are independent, so one that is unreachable delays no other.
  */
 public final class CommitDelivery {
+  private static final double DELAY_SAMPLE_WEIGHT = 0.125;
+
   private final ReplicatedStore store;
   private final CommitLog commitLog;
   private final ParticipantLinks links;
@@ -47,6 +49,8 @@ public final class CommitDelivery {
 
   /** Oldest first. */
   private final ArrayDeque<CommitBatch> sentBatches = new ArrayDeque<>();
+
+  private double decisionDelayMs;
 
   public CommitDelivery(
       ReplicatedStore store, ParticipantLinks links, PreparedAttemptGauge preparedGauge) {
@@ -66,8 +70,19 @@ public final class CommitDelivery {
     encoder.addCommit(commit);
     if (encoder.getCommitCount() == 1) {
       store.writeAtBatchEnd(() -> unsentBatches.add(encoder.closeBatch(commitLog.closeWave())));
-      store.whenDurableDeferred(() -> sendBatch(unsentBatches.remove()));
+      long startMs = links.nowMs();
+      store.whenDurableDeferred(
+          () -> {
+            decisionDelayMs +=
+                DELAY_SAMPLE_WEIGHT * ((double) (links.nowMs() - startMs) - decisionDelayMs);
+            sendBatch(unsentBatches.remove());
+          });
     }
+  }
+
+  /** Returns the moving average of the time from a commit decision to its durability. */
+  public long getDecisionDelayMs() {
+    return (long) decisionDelayMs;
   }
 
   /** Sends the commits that earlier leaders did not finish, and passes their number on. */

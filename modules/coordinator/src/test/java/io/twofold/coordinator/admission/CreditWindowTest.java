@@ -17,6 +17,17 @@ final class CreditWindowTest {
   }
 
   @Test
+  void windowThatOneMessageAnswersGrows() {
+    for (int round = 0; round < 2; round++) {
+      fillWindow();
+      nowMs += 50;
+      window.recordReply(window.getLastSentSequence(), nowMs);
+    }
+
+    assertThat(fillWindow()).isEqualTo(4 * 32);
+  }
+
+  @Test
   void onePauseKeepsTheWindowAndALastingQueueShrinksIt() {
     runRound(10);
     int earlierCount = runRound(2_000);
@@ -33,6 +44,28 @@ final class CreditWindowTest {
     }
 
     assertThat(fillWindow()).isEqualTo(32);
+  }
+
+  @Test
+  void delayOfASlowCoordinatorKeepsTheWindow() {
+    int grownCount = growWindow();
+
+    window.setExternalDelays(0, 60);
+    for (int round = 0; round < 10; round++) {
+      runRound(180);
+    }
+
+    assertThat(fillWindow()).isGreaterThanOrEqualTo(grownCount);
+  }
+
+  @Test
+  void twoModerateDelaysKeepMostOfTheWindow() {
+    int grownCount = growWindow();
+
+    runRound(400);
+    runRound(400);
+
+    assertThat(fillWindow()).isBetween(grownCount * 7 / 10, grownCount - 1);
   }
 
   @Test
@@ -73,6 +106,14 @@ final class CreditWindowTest {
     window.recordProbeAnswer(window.getLastSentSequence(), false, nowMs);
 
     assertThat(fillWindow()).isEqualTo(32);
+  }
+
+  /** Returns the size of the window, which is far above the initial one. */
+  private int growWindow() {
+    for (int round = 0; round < 5; round++) {
+      runRound(3);
+    }
+    return runRound(100);
   }
 
   /** Fills the window, times its last request, and returns the window's size. */

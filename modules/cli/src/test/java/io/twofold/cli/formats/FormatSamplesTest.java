@@ -26,7 +26,7 @@ class FormatSamplesTest {
   /**
    * Released samples that no encoder reproduces any more. Each was an optional suffix, which a
    * receiver of that release reads only if it is present: the term gaps after a Raft message, and
-   * the coordinators' logs after a survey's positions.
+   * the coordinators' logs after a survey's positions. The bytes before it must still match.
    */
   private static final Set<String> OMITTED_SUFFIXES =
       Set.of(
@@ -88,13 +88,19 @@ class FormatSamplesTest {
 
   private static boolean isCompatible(
       String key, String expected, String actual, int clusterVersion) {
-    if (key.startsWith("calls ")
-        || key.startsWith("type ")
-        || (clusterVersion == 7 && OMITTED_SUFFIXES.contains(key))) {
+    if (key.startsWith("calls ") || key.startsWith("type ")) {
       return true;
+    }
+    if (clusterVersion == 7 && OMITTED_SUFFIXES.contains(key)) {
+      return getSampleBytes(expected).startsWith(getSampleBytes(actual));
     }
     boolean mayAppend = key.startsWith("enum ") && clusterVersion < LATEST_VERSION;
     return actual.equals(expected) || (mayAppend && actual.startsWith(expected + " "));
+  }
+
+  /** Returns the hexadecimal bytes after the digest of {@code sample}. */
+  private static String getSampleBytes(String sample) {
+    return sample.substring(sample.indexOf(':') + 1);
   }
 
   private static Path getReleasedFile(int clusterVersion) {

@@ -645,3 +645,53 @@ It also read `6ff10b5c` for a way to take an attached collection for a created o
 | A deposed primary answers the read of the markers | A linearizable read of the registration precedes it, except while an earlier update of the catalog has failed on that node. |
 
 That exception is not excluded. It also needs an attachment during that election, a flush that then commits on the new primary, a failed registration, no report of the pending collection, and later an older state.
+
+## Release 0.8.0
+
+### New promises
+
+They come from the changes to the manual and the changelog since `ebec4f86`. The seven [guarantees](../docs/guide/guarantees.md) must hold with each of them.
+
+| | Promise | Checked by |
+|---|---|---|
+| 1 | A member of a cohort has its own id, outcome, results and feed entry. A read that shares a cohort's confirmation is strictly serializable. | Histories |
+| 2 | An outcome that shares a block is found by every resend, lookup and resolve, also after a split or a restore. An altered request gets ID_CONFLICT. | Histories |
+| 3 | A templated request means what its expansion means, and has its fingerprint. The clients and nodes of 0.7.0 and 0.8.0 work in every pairing. | Shapes, histories |
+| 4 | Ticks, priorities, the pacing of bulk work and preclaimed locks change no answer. | Histories |
+| 5 | Handovers from a slow node, and a successor's warm cache, serve no stale value. | Histories |
+| 6 | After a reboot of most or all replicas the cluster resumes without an operator, and has every commit. An old or empty disk catches up first. | Histories |
+| 7 | A cold document gives the same answers as before. While its store is down, a request for it gets RETRY, and never an absent document. | Histories |
+| 8 | A backup holds the cold bodies, and restores without a cold tier. | Histories |
+| 9 | `export --archive` has both stores at one point: every transaction acknowledged before its time, and none that began later. | Histories |
+| 10 | A finalized 0.7.0 is upgraded under load, and a node can be rolled back before the finalization. | Histories |
+| 11 | Old images of most replicas never show half of a transaction, and stop at the first contact with a later record. A former directory serves no stale data. | Only a reading of their tests |
+| 12 | A node with a hung volume hands over its shards, fails `/health`, and is replaced. | Not checked |
+| 13 | Deleted cold data is gone within its bound, and a pin keeps a restored cluster's segments. | Not checked |
+| 14 | Bulk and background work raise the ordinary latency by a bounded factor. A transaction never waits for a shard that it does not touch. | Not checked |
+| 15 | The changelog's fixes for PostgreSQL and imports | Not checked |
+
+### Method
+
+The *histories* run the check-in from two Java programs that share 120,000 vehicles: nine tenths through the new client, and the rest through that of 0.7.0. Each transaction adds its own amount to a
+billing row and a depot row, and appends its number to the trip, so the final trips give each vehicle's order. Some span two vehicles, fail a check, return results, are interactive, or correct a cold trip.
+Ids have the present millisecond, a shared, past or future one, or none. Duplicates and resolves race with the first request, and resends, altered resends and lookups follow it at any distance.
+
+The checker uses no class of Twofold. It requires one outcome for each id, equal billing and trip in each read, and a dependency graph without a cycle that agrees with real time. Snapshots, a restored backup and
+exports are reads in that graph, and their depots must equal the sums of their vehicles. The feed must repeat each vehicle's order. The checker reported each of 17 planted violations.
+A kill is no power loss here: a *reboot* is a kill that also deletes the sync marker.
+
+The *shapes* are 60,000 transactions of repeated shapes, with every kind of operation but scans, every column type, nulls, wrong types, and arguments around the limits of a template.
+Each client ran them on a fresh node of each release, and the other client then resent them.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `OverloadGoodputTest` | As strict. No limit changed, and a batch costs the service time of all its members. |
+| `version-5.txt` to `version-7.txt` | Only names of constants changed, and no value. Two samples that `031971857` had deleted are back. |
+| `FormatSamplesTest` | It accepted any bytes for a Raft message at version 7. It now requires the released ones up to the omitted suffix. |
+| `TermGapTest`, deleted | The code that omits a seal's index stayed without a test. `LateSealTest` has the scenario again, and `RecordedPositionsTest` the rule. |
+| `NodeLeaseTest`, three tests deleted | Their mechanism is gone. `IsolatedCopyTest` has the same scenarios, two of them no longer expected to fail. |
+| `IsolatedCopyTest`, `LastCopyTest`, `LostMemberTest`, `SplitFaultTest`, `RandomFaultTest` | As strict or stricter |
+| `LateAnswerTest` | Four tests follow the restart epoch's stated costs: old images may serve a stale read, the current disks no longer heal them, and versions below 8 await every member. |
+| `OutdatedDirectoryTest` | Weaker, like the guarantee. With `replicas: 1`, 0.7.0 refused an image that lacked any commit older than 100 ms. One from the node's last run now passes if no other node took part. |

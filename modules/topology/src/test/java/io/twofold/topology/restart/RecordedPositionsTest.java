@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 
 class RecordedPositionsTest {
   private static final ShardId PARENT = new ShardId(Role.ROW, 0);
-  private static final LogSummary EMPTY_LOG = new LogSummary(0, LogPosition.ORIGIN, true, false, List.of(), new TermGaps(List.of(), null));
+  private static final LogSummary EMPTY_LOG =
+      new LogSummary(0, LogPosition.ORIGIN, true, false, List.of(), new TermGaps(List.of(), null));
 
   /** R91. The index could lie within a term gap that release 0.7.0 has stored. */
   @Test

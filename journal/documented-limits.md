@@ -1,7 +1,7 @@
 # The documented limits of 0.6.0
 
 A review of release 0.6.0 listed the faults that its manual and journal already described, and the places where its pages contradicted each other. This is their state in 0.7.0; [another entry](documented-caveats.md) has its caveats and loosened tests.
-"Fixed" means that the linked report's test exists and is not expected to fail; this review reran few of them. "Open" means that [the known issues](../README.md#known-issues) have a row, and [this list](open-issues.md) its test, if it has one.
+"Fixed" means that the linked report's test exists and is not expected to fail; this review reran few of them. "Open" means that [the known issues](../docs/reference/known-issues.md) have a row, and [this list](open-issues.md) its test, if it has one.
 
 ## 1. Lost data and wrong answers
 

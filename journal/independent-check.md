@@ -387,7 +387,7 @@ A tester who wrote none of the features read their code for ways to break these 
 | 5 | A partition's own generation expression was not in the copy. This was found by reading. | Refused since `041e5bd8` |
 | 6 | No backup with an attached `char(n)`, `real` or `jsonb` column could be restored into PostgreSQL. The only test restored into the built-in store. | Fixed in `a72dde0d` |
 | 7 | The long and the double 2^60 both passed a unique index, which then stayed non-unique in MongoDB. | Such doubles are refused |
-| 8 | A restore turns a small `long` id into an `int`, and an import refuses a generated column. | [Known issues](../README.md#known-issues) |
+| 8 | A restore turns a small `long` id into an `int`, and an import refuses a generated column. | [Known issues](../docs/reference/known-issues.md) |
 
 Wrong guesses: no value that a trigger, a default, generation or rounding produced escaped a unique index or a foreign key, and no append escaped a MongoDB index.
 

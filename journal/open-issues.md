@@ -1,6 +1,6 @@
 # Names and tests of the known issues
 
-[The bug reports](bugs) have the cause of each named [known issue](../README.md#known-issues). The last column has its test that is expected to fail, or the reason why no quick, deterministic test shows it.
+[The bug reports](bugs) have the cause of each named [known issue](../docs/reference/known-issues.md). The last column has its test that is expected to fail, or the reason why no quick, deterministic test shows it.
 Entry numbers refer to [the earlier issues](earlier-issues.md), which list some lesser open ones too. [The documented limits](documented-limits.md) say why each limit of the design remains.
 
 ## Lost data and wrong answers

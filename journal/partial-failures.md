@@ -1,7 +1,7 @@
 # Partial partitions, slow nodes and backlogs
 
 All figures are single runs on nine shared 4-core virtual machines with TLS, whose tunnelled network takes 1 to 1.9 cores of each. Other code changed between
-most runs, so few rows isolate one change. [The current figures](../docs/operations/scaling.md#faults) are from the last section's runs.
+most runs, so few rows isolate one change. [The current figures](earlier-figures.md#faults) are from the last section's runs.
 
 ## Leaders that Raft finds healthy
 

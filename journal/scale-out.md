@@ -160,7 +160,7 @@ examined, so the next step is to spread the peer sockets and TLS over several th
 
 ## The flat data path on 24 and 96 machines
 
-The targets were 1,000,000 check-ins a second on 24 machines of 8 cores and 3,000,000 on 96, at a p99 of 100 ms. Both are missed. [docs/operations/scaling.md](../docs/operations/scaling.md#measured)
+The targets were 1,000,000 check-ins a second on 24 machines of 8 cores and 3,000,000 on 96, at a p99 of 100 ms. Both are missed. [docs/operations/scaling.md](earlier-figures.md#measured)
 has the method. These are all the runs, in order, and every audit passed. Runs 1 to 7 are of `9bf92115`, the rest of `a43394cc`. A run marked * began on a new cluster
 with cold JVMs; the others kept the previous run's processes and data. Runs 1, 5, 8 and 9 had 60 s of warm-up, the others 45 s.
 

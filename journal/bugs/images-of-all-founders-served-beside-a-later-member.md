@@ -6,7 +6,7 @@
 
 **Cause.** `DependencySurvey` counts the members of the images' own metadata, which all answer. So the shards skip no terms, and have no gap to compare. `MetadataCache` then adopted the later metadata, which the metadata shard lacked. If the images had passed that version, the later node adopted theirs.
 
-**Fix.** A committed copy with a member that a later version lacks proves a loss, and [stops all transactions](../../docs/internals/old-disks.md#members-that-the-images-do-not-know). The stop ends 3 s after the proof does, as when the current disks return.
+**Fix.** A committed copy with a member that a later version lacks proves a loss, and [stops all transactions](../../docs/internals/old-disks.md#restart-epochs). The stop ends 3 s after the proof does, as when the current disks return.
 
 **Why no healthy cluster stops.** Each copy with a founding id is a committed version, and no change drops a member. So within one history a later version has all members of an earlier one.
 

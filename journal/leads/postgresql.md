@@ -49,7 +49,7 @@ Unproved suspicions about 0.6.0 and its fixes, and what became of each.
 | One default whose text cannot be parsed ends the planning of all defaults of its row | [Fixed](../bugs/planning-of-a-default-refused-valid-inserts.md): no text is parsed any more |
 | In a restored table, an array that is not written as PostgreSQL prints it follows all others in an index | Open, like [such a range](../bugs/lookup-ordered-a-later-array-as-text.md), and in the same row of the README |
 | A user's type that has a built-in type's name in another schema gets that type's sort key | Not examined |
-| `set-bounds` checks a default that PostgreSQL has changed | Open, and [listed](../../README.md#postgresql-and-mongodb). It was seen once. |
+| `set-bounds` checks a default that PostgreSQL has changed | Open, and [listed](../../docs/reference/known-issues.md#postgresql-and-mongodb). It was seen once. |
 | `table attach` can reply before a changed default is marked, if the poll has just changed the table | Not shown by 92 attachments under load |
 | An `ALTER TABLE` waited about 70 s beside an open snapshot | Not examined |
 | A dry run's copy of a `nextval` default could block the drop of its sequence | Not examined |

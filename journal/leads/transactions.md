@@ -16,7 +16,7 @@
 | A filter omits a wrapped number that a lookup returns. | [Fixed](../bugs/filter-omitted-a-wrapped-number.md) |
 | A string bound of exactly 1,024 bytes is too large. | No bug: [the limits](../../docs/reference/limits.md) count its 2 further bytes |
 | The queue of adds to large rows leaks admitted bytes. | Refuted by reading the present code: an admission replaces its branch's earlier one, and every branch ends in `RowParticipant.endBranch`, which removes it |
-| A request with the JSON parameter `-0.0` that 0.7.0 decided is resent through a node of 0.6.0. | [Open](../../README.md#schema-changes-and-maintenance), by reading: that node [binds it differently](../bugs/new-refusals-made-resends-conflict.md), and answers ID_CONFLICT with the `outcome` |
+| A request with the JSON parameter `-0.0` that 0.7.0 decided is resent through a node of 0.6.0. | [Open](../../docs/reference/known-issues.md#schema-changes-and-maintenance), by reading: that node [binds it differently](../bugs/new-refusals-made-resends-conflict.md), and answers ID_CONFLICT with the `outcome` |
 
 ## The commit path
 

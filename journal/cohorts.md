@@ -101,12 +101,16 @@ The first 8 s of the steal run were overloaded in both designs, while the JIT co
 
 ## Mutations
 
-Each was run against the scripted tests, and against 20 simulator seeds.
+Each was run against the scripted tests, and against 20 simulator seeds. The seeds have at most 16 clients, so their cohorts are small, and most mutations need the scripts.
 
 | Mutation | Scripted test that fails | Failed seeds |
 |---|---|--:|
 | R200: a member is decided at its first vote | `CohortTest` | 17 |
 | R200: a repeated vote counts | `CohortTest` | 1 |
+| R200: a member is decided before its postponed documents have voted | None | 4 |
+| R200: an open wave has no timeout | `CohortTest` | 0 |
+| R201: a waiter becomes a member without its waiting calls | `CohortTest` | 0 |
+| A member ignores the lock order | `LockOrderTest` | 0 |
 | R201: a lookup by id misses members | `CohortTest` | 9 |
 | R201: no promotion by age or deadline | `CohortTest` | 3 |
 | R201: a vote with results is plain | `CohortTest` | 13 |
@@ -119,6 +123,9 @@ Each was run against the scripted tests, and against 20 simulator seeds.
 | R203: only a wave's first commit is recovered | `CohortTest` | 0 |
 | R204: a running member is presumed aborted | `CohortTest` | 1 |
 | R204: a decided member is presumed aborted | `CohortTest` | 0 |
+| R205: a deferred read sends no `Confirm` | `DeferredReadTest` | 2 |
+| R205: it does not confirm the term | `DeferredReadTest` | 0 |
+| R205: a read that has waited is deferred | `DeferredReadTest` | 0 |
 
 `OverloadGoodputTest` slowed a participant by 5 ms for each message, which batches defeated. It now charges that for each member.
 

@@ -94,17 +94,18 @@ final class CohortTest extends ScriptedCluster {
   @Test
   void waveOfALargeCohortStaysOpenOnlyBriefly() {
     startCluster(StoreKind.ROWS);
+    // The deletion of an earlier commit record would propose the wave.
+    world.runFor(100);
     Interceptor requests = network.hold(matchRequests(Execute.class, second.shard()));
     Interceptor votes = network.hold(matchResponses(Executed.class, first.shard()));
-    Interceptor commits = network.record(matchRequests(Commit.class, first.shard()));
     List<CompletableFuture<Reply>> replies =
         submitCohort(index -> (index < COUNT / 2 ? first : second).increment());
     waitUntilCaptured(requests, votes);
 
     votes.release();
-    world.runFor(1);
-    assertThat(commits.messages()).isEmpty();
-    world.runFor(5);
+    world.runFor(2);
+    assertThat(replies).noneMatch(CompletableFuture::isDone);
+    world.runFor(4);
 
     assertThat(replies.subList(0, COUNT / 2)).allMatch(CompletableFuture::isDone);
     assertThat(replies.subList(COUNT / 2, COUNT)).noneMatch(CompletableFuture::isDone);

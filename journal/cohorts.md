@@ -76,6 +76,7 @@ Sending the `Confirm` with the batch is not enough: a follower answers a new rea
 
 Offered 300,000/s on 14 cores, the first version committed 196,000/s, and only 6% of those as members. The others had waited for credit, or locked their rows first because deadlocks had come in a burst.
 The coordinator loops took 11.9 µs, much of it in the hash maps of old attempts. Now a waiter becomes a member when it is admitted, and a member can postpone its documents.
+In a later run 87% of the commits were members. Its host lost 0.6 cores to steal, every role cost a quarter to a half more, and it committed 134,000/s. So the two runs do not show this change's gain.
 
 On 12 machines offered 600,000/s, three coordinators with CPU steal or long run queues held their transactions for 129 to 232 ms for credit, and the others for 4 to 36 ms.
 I blamed the credit windows, but the one loop that ran each of those shards was 90 to 99% busy, against 42 to 50% on the fast machines. The windows had two faults all the same:
@@ -84,6 +85,30 @@ I blamed the credit windows, but the one loop that ran each of those shards was 
 - **They took a slow coordinator for slow participants.** A vote took about 35 ms more than the coordinator's own decision: 42 and 8 ms on an idle machine, 99 and 63 ms on the slowest. The decision's delay now counts as unqueued, and a delay below 500 ms costs a window at most a quarter. Only unit tests show this change's effect.
 
 That run had 12 coordinator shards and committed 555,000/s. With 72, the former default, a run of the same commit on those machines had 441,000/s. `init` now creates two for each host, so that a loop has half of that load.
+
+## Where the coordinator loops spend their time
+
+µs for each commit, sampled at 150,000/s and in that later run at saturation. The first column is scaled from 6.7 to the 9.9 of `schedstat`; it still understates the start of calls.
+
+| Method | 150,000/s | Saturated |
+|---|--:|--:|
+| `Coordinator.submitAll`: id check, start, batches | 0.7 | 2.0 |
+| `CohortRunner.tryAcceptVote` | 0.6 | 0.8 |
+| `CohortRunner.decideVoted`: outcome, commit record, `Commit`s, postponed parts | 1.2 | 1.6 |
+| `ResponseHandler.passToAttempt`: reads, groups, promoted members | 0.7 | 0.9 |
+| Inquiries; deadlock probes; the tick's sweep | Under 0.3 | 0.4; 0.4; 0.6 |
+| Applying entries: replies and `Commit`s are sent | 0.7 | 0.7 |
+| `LeaderStore.proposeBatch`, half of it LZ4 | 0.7 | 0.5 |
+| Sockets | 3.0 | 1.3 |
+| All | 9.9 | 11.5 |
+
+What I would cut next, in this order. All gains are estimates.
+
+1. **Shorter queues at saturation.** Locks were held so long that a fifth of the commits waited for one, and participants sent 14,000 inquiries a second. That costs all three roles.
+2. **Copy a member's key, fingerprint and group key into its cohort,** so that a decision visits no `Call`, request or `Work`: 0.5 µs. With frames, those objects need not exist.
+3. **Keep votes by participant,** in the order of the batch. `Enlistments` misses the cache once for each vote, and its tokens are copied into the record and again into the `Commit`: 0.7 µs.
+4. **Members with results, or with shards that they only read.** They run as attempts, which are not preloaded inside a `Votes`. That is most of `varied`.
+5. **Hold a deferred read's first reply for the votes of its batch:** one phase less at low rates.
 
 ## Waves against exclusion
 

@@ -21,7 +21,7 @@ So did vehicles that uploaded hour-old check-ins. The aim is 5 times the p99 alo
 - **The base must not creep up** under a lasting job. Every 15 s on the wall clock, all gateways use their smallest windows for 0.6 s.
 - **An unused window shrinks,** or the next job would start with all of it.
 - **A transaction counts for at most 800 ms,** so that one in a lock queue or on a paused shard does not stop its class.
-- **Without ordinary traffic nothing waits,** from 0.2 s after its last transaction. An import on an idle cluster is as fast as before.
+- **Without ordinary traffic nothing waits.** After its last transaction the windows double every 300 ms, and they return to their sizes with its next one.
 
 The window does not help if the neighbour holds locks that ordinary transactions need, or sends small transactions with fresh ids at the normal priority. Those still share the credits.
 
@@ -39,6 +39,10 @@ The window does not help if the neighbour holds locks that ordinary transactions
 
 The background backlog more than doubled the syncs, since its transactions started between the ticks of the live ones. They now start at the ticks, and the smallest bulk window is a quarter of what it was.
 Aligning them always was wrong: beside light traffic without ticks, the bursts raised its latency to 11 ms where 8 is the aim, in `PriorityTest`.
+
+A second run split each backlog into phases of 3 to 8 s, on a busier machine where the p99 alone was 24 to 60 ms. Five of eleven phases had a p99 of 59 to 270 ms, and the others 0.3 to 2.4 s. The warm backlog drained at 26,900/s.
+The generator, which holds the backlog and the live callers in one heap, paused for 250 to 675 ms five times, and the bad phases also had thousands of grouped writes.
+My reading is that each pause looked like the end of ordinary traffic, after which the first version released its whole queue at once. The windows now grow gradually instead. **That change is tested only in the simulator, so the backlog's target is not shown to hold.**
 
 ## A slow node and the client's limit
 

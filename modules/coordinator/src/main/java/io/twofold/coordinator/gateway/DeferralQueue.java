@@ -36,7 +36,7 @@ final class DeferralQueue {
   private final SequencedMap<Long, Queue<Waiter>> waitersByOwner = new LinkedHashMap<>();
   private int callCount;
 
-  private double window = Double.POSITIVE_INFINITY;
+  private double window;
 
   /** Whether a call has waited since the last update of the window. */
   private boolean isWindowUsed;
@@ -49,6 +49,7 @@ final class DeferralQueue {
   DeferralQueue(double latencyFactor, int minWindow, int maxCallCount) {
     this.latencyFactor = latencyFactor;
     this.minWindow = minWindow;
+    this.window = minWindow;
     this.maxCallCount = maxCallCount;
   }
 
@@ -57,14 +58,14 @@ final class DeferralQueue {
   }
 
   /** Returns whether a further call may start. The last one may pass the window by any weight. */
-  boolean hasRoom(long nowMs, boolean isProbing) {
+  boolean hasRoom(long nowMs, double windowFactor, boolean isProbing) {
     long newGeneration = nowMs / GENERATION_MS;
     if (newGeneration > generation) {
       previousWeight = newGeneration == generation + 1 ? currentWeight : 0;
       currentWeight = 0;
       generation = newGeneration;
     }
-    return currentWeight + previousWeight < (isProbing ? minWindow : window);
+    return currentWeight + previousWeight < windowFactor * (isProbing ? minWindow : window);
   }
 
   /** Counts a call that starts, and returns the argument for {@link #releaseWeight}. */
@@ -121,15 +122,13 @@ final class DeferralQueue {
     long weight = currentWeight + previousWeight;
     double excess =
         ordinary.getLatencyMs() / (latencyFactor * ordinary.getBaseMs() + LATENCY_TOLERANCE_MS);
-    if (!ordinary.hasTraffic()) {
-      window = Double.POSITIVE_INFINITY;
-    } else if (!isWindowUsed && callCount == 0) {
+    if (!isWindowUsed && callCount == 0) {
       // An unused window proves nothing, and the next backlog would take all of it at once.
       window = Math.min(window, 2.0 * weight);
     } else if (excess <= 1) {
       window *= excess < 0.75 ? GROWTH_FACTOR : SLOW_GROWTH_FACTOR;
     }
-    if (ordinary.hasTraffic() && excess > 1) {
+    if (excess > 1) {
       window *= Math.max(MIN_DECREASE_FACTOR, 0.9 / excess);
     }
     window = Math.max(window, minWindow);

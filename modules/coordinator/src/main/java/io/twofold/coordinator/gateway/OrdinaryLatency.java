@@ -21,7 +21,8 @@ final class OrdinaryLatency {
   /** Rarer transactions, such as those of a health check, do not slow a backlog down. */
   private static final double MIN_STARTS_PER_SECOND = 5;
 
-  private static final int MAX_IDLE_MS = 200;
+  /** A pause of the callers must not release a whole backlog, which their next calls would meet. */
+  private static final double IDLE_MS_PER_DOUBLING = 300;
 
   private final int[] samplesMs = new int[MAX_SAMPLE_COUNT];
   private int sampleCount;
@@ -49,6 +50,7 @@ final class OrdinaryLatency {
   void recordStart() {
     startCount++;
     runningCount++;
+    idleMs = 0;
   }
 
   void recordLatency(long sampleMs) {
@@ -94,7 +96,12 @@ final class OrdinaryLatency {
 
   /** Returns whether there are ordinary transactions to protect. */
   boolean hasTraffic() {
-    return recentStartCount >= MIN_STARTS_PER_SECOND && idleMs < MAX_IDLE_MS;
+    return recentStartCount >= MIN_STARTS_PER_SECOND;
+  }
+
+  /** Returns the multiple of its window that a class may use while no ordinary transaction runs. */
+  double getWindowFactor() {
+    return hasTraffic() ? Math.pow(2, idleMs / IDLE_MS_PER_DOUBLING) : Double.POSITIVE_INFINITY;
   }
 
   /** Returns the upper quartile of the last interval, or NaN if no sample has ended in it. */

@@ -187,10 +187,8 @@ final class PriorityGate {
   }
 
   private boolean hasRoom(DeferralQueue queue, long nowMs) {
-    boolean isProbing =
-        ordinary.hasTraffic()
-            && Math.floorMod(loop.wallClockMs(), PROBE_INTERVAL_MS) < PROBE_DURATION_MS;
-    return queue.hasRoom(nowMs, isProbing);
+    boolean isProbing = Math.floorMod(loop.wallClockMs(), PROBE_INTERVAL_MS) < PROBE_DURATION_MS;
+    return queue.hasRoom(nowMs, ordinary.getWindowFactor(), isProbing);
   }
 
   private void countInFlight(DeferralQueue queue, Waiter waiter) {

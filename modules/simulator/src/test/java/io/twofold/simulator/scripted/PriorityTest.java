@@ -104,9 +104,10 @@ final class PriorityTest extends ScriptedCluster {
     int sharedCount = neighborCommitCount;
 
     hasOrdinaryTraffic = false;
-    world.runFor(1_000);
+    world.runFor(500);
+    assertThat(cluster.sumGauge("twofold.deferred.transactions")).isPositive();
+    world.runFor(2_500);
     assertThat(cluster.sumGauge("twofold.deferred.transactions")).isZero();
-    world.runFor(2_000);
     neighborCommitCount = 0;
     world.runFor(3_000);
     assertThat(sharedCount).isGreaterThan(neighborCommitCount / 2);

@@ -1,7 +1,6 @@
 package io.twofold.cli;
 
 import io.micrometer.core.instrument.FunctionCounter;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.twofold.cli.transfer.RestoreCommand;
 import io.twofold.configuration.DataDirectory;
@@ -21,6 +20,7 @@ import io.twofold.runtime.NoSpaceRetry;
 import io.twofold.runtime.system.JvmMemory;
 import io.twofold.runtime.system.SystemRuntime;
 import io.twofold.server.ApiServer;
+import io.twofold.server.MetricRegistries;
 import io.twofold.server.ServerOptions;
 import io.twofold.server.trace.OtlpTracer;
 import io.twofold.storage.Directories;
@@ -71,13 +71,12 @@ record NodeProcess(
       int loopCount)
       throws IOException {
     OtlpTracer tracer = OtlpTracer.startIfConfigured(self.name());
-    PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    PrometheusMeterRegistry meters = MetricRegistries.createRegistry();
     JvmMetrics.bindTo(meters);
     FunctionCounter.builder(
             "twofold.stderr.dropped.messages",
             QueuedOutput.STANDARD_ERROR,
             QueuedOutput::getDroppedCount)
-        .description("Log messages that were dropped because standard error was blocked.")
         .register(meters);
     SystemRuntime.Options options =
         new SystemRuntime.Options(

@@ -57,14 +57,8 @@ final class CohortRunner {
     cohorts = coordinator.table.cohorts;
     waves = new Waves(coordinator, store);
     forcedPromotionInterval = loop.getLimit(FORCED_PROMOTION_INTERVAL);
-    commitCounter =
-        Counter.builder("twofold.coordinator.cohort.commits")
-            .description("Transactions that committed as members of a cohort")
-            .register(meters);
-    promotionCounter =
-        Counter.builder("twofold.coordinator.cohort.promotions")
-            .description("Members that left their cohort for a result, rejection, resend or delay")
-            .register(meters);
+    commitCounter = Counter.builder("twofold.coordinator.cohort.commits").register(meters);
+    promotionCounter = Counter.builder("twofold.coordinator.cohort.promotions").register(meters);
   }
 
   /** Starts a new call as a member, and returns false if it needs an {@link Attempt}. */

@@ -45,10 +45,7 @@ final class ReadScheduler {
     this.waves = waves;
     this.cohortTasks = new DeferredTasks(loop, maxTickMs + TICK_SLACK_MS);
     this.waveTasks = new DeferredTasks(loop, MAX_WAVE_DELAY_MS);
-    this.deferralCounter =
-        Counter.builder("twofold.coordinator.deferred.reads")
-            .description("One-shot reads that confirmed their locks together with a later cohort")
-            .register(meters);
+    this.deferralCounter = Counter.builder("twofold.coordinator.deferred.reads").register(meters);
   }
 
   /** Counts a read that starts, and returns whether it may be deferred. */

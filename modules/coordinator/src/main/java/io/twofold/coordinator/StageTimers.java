@@ -39,7 +39,6 @@ final class StageTimers {
       timers.put(
           stage,
           Timer.builder("twofold.stage.duration")
-              .description("One stage of a transaction, for one attempt in " + SAMPLE_INTERVAL)
               .tag("stage", stage.name().toLowerCase(Locale.ROOT))
               .serviceLevelObjectives(bucketBounds)
               .register(meters));

@@ -1,6 +1,5 @@
 package io.twofold.embedded;
 
-import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.twofold.node.ExternalDatabases;
 import io.twofold.node.MachineLoad;
@@ -10,6 +9,7 @@ import io.twofold.runtime.system.JvmMemory;
 import io.twofold.runtime.system.SystemDisk;
 import io.twofold.runtime.system.SystemRuntime;
 import io.twofold.server.ApiServer;
+import io.twofold.server.MetricRegistries;
 import io.twofold.server.ServerOptions;
 import io.twofold.storage.Directories;
 import io.twofold.storage.RocksStorageEngine;
@@ -56,7 +56,7 @@ public final class EmbeddedNodes implements AutoCloseable {
       }
     }
 
-    PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    PrometheusMeterRegistry meters = MetricRegistries.createRegistry();
     RocksStorageEngine engine =
         RocksStorageEngine.open(directory.resolve("checkpoints"), config.settings());
     resources.push(engine::close);

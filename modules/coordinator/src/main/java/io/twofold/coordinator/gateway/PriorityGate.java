@@ -99,7 +99,6 @@ final class PriorityGate {
 
   private void registerGauge(MeterRegistry meters, String className, DeferralQueue queue) {
     Gauge.builder("twofold.deferred.transactions", () -> countWaiters(queue))
-        .description("Transactions that wait on a coordinator node for spare capacity")
         .tag("class", className)
         .register(meters);
   }

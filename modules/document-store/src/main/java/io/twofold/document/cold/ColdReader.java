@@ -76,14 +76,8 @@ public final class ColdReader implements ColdSource {
     this.loop = loop;
     this.worker = worker;
     this.connection = connection;
-    this.requestCounter =
-        Counter.builder("twofold.cold.read.requests")
-            .description("Range requests for the bodies of cold documents.")
-            .register(meters);
-    this.failureCounter =
-        Counter.builder("twofold.cold.failed.reads")
-            .description("Bodies of cold documents that could not be read.")
-            .register(meters);
+    this.requestCounter = Counter.builder("twofold.cold.read.requests").register(meters);
+    this.failureCounter = Counter.builder("twofold.cold.failed.reads").register(meters);
   }
 
   @Override

@@ -94,12 +94,8 @@ public final class ClusterColdTier implements ColdService, ColdTier, AutoCloseab
             new LeaderReports(loop, topology.getRouter(), client),
             runtime.createWorker("cold-mover", SegmentTransfers.CONCURRENT_COUNT),
             new AtomicInteger(),
-            Counter.builder("twofold.cold.moved.documents")
-                .description("Documents that were moved to the cold tier, or rewritten there.")
-                .register(meters),
-            Counter.builder("twofold.cold.failed.transfers")
-                .description("Uploads and recalls of the cold tier that failed, and are repeated.")
-                .register(meters));
+            Counter.builder("twofold.cold.moved.documents").register(meters),
+            Counter.builder("twofold.cold.failed.transfers").register(meters));
     commandWorker = runtime.createWorker("cold-command", 2);
     driverWorker = runtime.createWorker("cold-driver", 1);
     locationCheck =

@@ -82,11 +82,8 @@ public final class LatencyMonitor {
         new UrgentHandler(
             (senderNodeId, reader) -> onReport(senderNodeId, LatencyReport.decode(reader))));
     Gauge.builder("twofold.node.commit.latency.seconds", () -> getLatencyMs(loop.nodeId()) / 1e3)
-        .description("How long this node's work waits for threads, the log's sync and queues")
         .register(meters);
-    Gauge.builder("twofold.node.slow", () -> isSlow(loop.nodeId()) ? 1 : 0)
-        .description("1 while this node's work waits much longer than that of its peers")
-        .register(meters);
+    Gauge.builder("twofold.node.slow", () -> isSlow(loop.nodeId()) ? 1 : 0).register(meters);
   }
 
   public boolean isSlow(int nodeId) {

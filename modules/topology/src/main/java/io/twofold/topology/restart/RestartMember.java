@@ -85,14 +85,9 @@ public final class RestartMember {
     this.metadata = metadata;
     file = new RestartHistoryFile(runtime.disk());
     worker = runtime.createWorker("restart-epochs", 1);
-    adoptionCounter =
-        Counter.builder("twofold.restart.epochs.adopted")
-            .description("Restart epochs that this node has adopted")
-            .register(runtime.meters());
+    adoptionCounter = Counter.builder("twofold.restart.epochs.adopted").register(runtime.meters());
     revocationCounter =
-        Counter.builder("twofold.restart.epochs.revoked")
-            .description("Restart epochs that this node knows to lack a commit")
-            .register(runtime.meters());
+        Counter.builder("twofold.restart.epochs.revoked").register(runtime.meters());
     history = file.read(identity.getEpoch().id());
     storedHistory = history;
     presentHistory();

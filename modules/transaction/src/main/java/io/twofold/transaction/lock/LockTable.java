@@ -160,6 +160,10 @@ public final class LockTable {
   /** Cancels the owner's request, if it has one, and releases its locks. */
   public void releaseAll(LockOwner owner) {
     cancelWait(owner);
+    Hold last = owner.getLastHold();
+    if (last != null && last.wasOwnerCommitting) {
+      waits.stalls.recordHold(last.grantTimeMs, loop.nowMs());
+    }
     for (Hold hold = owner.getFirstHold(); hold != null; hold = hold.next) {
       removeFromLock(hold);
     }

@@ -45,15 +45,6 @@ final class WaitQueue {
     }
   }
 
-  /**
-   * A holder that was granted past a waiter counts as stalled no sooner than after this multiple of
-   * the stall timeout.
-   */
-  private static final int LATE_HOLDER_STALL_FACTOR = 10;
-
-  /** An interactive holder loses no lock before this multiple of the stall timeout. */
-  private static final int INTERACTIVE_PREEMPTION_FACTOR = 30;
-
   /** Bounds {@link #shortHoldSurplus}, so that it describes the recent holds. */
   private static final int MAX_SHORT_HOLD_SURPLUS = 16;
 
@@ -86,6 +77,7 @@ final class WaitQueue {
   private final List<SequencedSet<Waiter>> waitersByMode =
       List.of(new TreeSet<>(GRANT_ORDER), new TreeSet<>(GRANT_ORDER), new TreeSet<>(GRANT_ORDER));
   private final LockStore store;
+  private final StallTimeouts stalls;
 
   /** Made on demand, since most queues end without a probe or a refusal. */
   private @Nullable String keyDescription;
@@ -104,11 +96,12 @@ final class WaitQueue {
 
   private final WaitEstimator interactiveEstimator = new WaitEstimator();
 
-  WaitQueue(Lock lock, long number, LockStore store, long nowMs) {
+  WaitQueue(Lock lock, long number, LockStore store, StallTimeouts stalls, long nowMs) {
     this.key = new ByteKey(lock.key);
     this.lock = lock;
     this.number = number;
     this.store = store;
+    this.stalls = stalls;
     this.lastGrantTimeMs = nowMs;
     this.wasLastHolderCommitting = lock.oldestHold != null && lock.oldestHold.wasOwnerCommitting;
   }
@@ -205,15 +198,15 @@ final class WaitQueue {
   }
 
   /** Returns the waiters that can be granted now. They stay in the queue. */
-  List<Waiter> selectGrantable(long nowMs, long stallTimeoutMs) {
+  List<Waiter> selectGrantable(long nowMs) {
     if (upgrader != null && lock.findOldestHoldExcept(upgrader.owner) == null) {
       return List.of(upgrader);
     }
     if (lock.isHeld()) {
-      if (canJoinHolders(lock.mode, false, nowMs, stallTimeoutMs)) {
+      if (canJoinHolders(lock.mode, false, nowMs)) {
         return List.copyOf(getWaiters(lock.mode));
       }
-      return canJoinHolders(lock.mode, true, nowMs, stallTimeoutMs)
+      return canJoinHolders(lock.mode, true, nowMs)
           ? getWaiters(lock.mode).stream().filter(waiter -> waiter.owner.isCommitting()).toList()
           : List.of();
     }
@@ -235,7 +228,7 @@ final class WaitQueue {
    *
    * @param isCommitting {@link LockOwner#isCommitting} of the request's owner
    */
-  boolean canJoinHolders(LockMode mode, boolean isCommitting, long nowMs, long stallTimeoutMs) {
+  boolean canJoinHolders(LockMode mode, boolean isCommitting, long nowMs) {
     if (!lock.admitsMode(mode)) {
       return false;
     }
@@ -249,9 +242,9 @@ final class WaitQueue {
     }
     long ageMs = nowMs - blocker.grantTimeMs;
     if (!blocker.hasPassedWaiters) {
-      return ageMs >= stallTimeoutMs;
+      return ageMs >= stalls.getHoldTimeoutMs();
     }
-    long firstTimeoutMs = LATE_HOLDER_STALL_FACTOR * stallTimeoutMs;
+    long firstTimeoutMs = stalls.getLateHoldTimeoutMs();
     if (blocker.wasOwnerCommitting) {
       return blocked.committingHolderStalls.detectStall(blocker, nowMs, firstTimeoutMs);
     }
@@ -260,9 +253,9 @@ final class WaitQueue {
         || (isCommitting && ageMs >= firstTimeoutMs);
   }
 
-  void recordRelease(Hold hold, long nowMs, long stallTimeoutMs) {
+  void recordRelease(Hold hold, long nowMs) {
     if (hold.hasPassedWaiters && !hold.wasOwnerCommitting && !hold.isPreemptionRequested) {
-      boolean isShort = nowMs - hold.grantTimeMs < LATE_HOLDER_STALL_FACTOR * stallTimeoutMs;
+      boolean isShort = nowMs - hold.grantTimeMs < stalls.getLateHoldTimeoutMs();
       shortHoldSurplus =
           Math.clamp(
               shortHoldSurplus + (isShort ? 1L : -1L),
@@ -275,18 +268,18 @@ final class WaitQueue {
    * Lists the slow holders that have passed a waiter, once they keep compatible requests waiting
    * too. Where most interactive holders are slow, they keep their locks, since most would abort.
    */
-  List<Hold> listHoldsToPreempt(long nowMs, long stallTimeoutMs) {
-    if (!hasCompatibleWaiter() || canJoinHolders(lock.mode, false, nowMs, stallTimeoutMs)) {
+  List<Hold> listHoldsToPreempt(long nowMs) {
+    if (!hasCompatibleWaiter() || canJoinHolders(lock.mode, false, nowMs)) {
       return List.of();
     }
-    if (!canJoinHolders(lock.mode, true, nowMs, stallTimeoutMs)) {
-      return listLateHolds(true, nowMs - LATE_HOLDER_STALL_FACTOR * stallTimeoutMs);
+    if (!canJoinHolders(lock.mode, true, nowMs)) {
+      return listLateHolds(true, nowMs - stalls.getLateHoldTimeoutMs());
     }
     if (shortHoldSurplus <= 0) {
       return List.of();
     }
     LockOwner blockedOwner = requireNonNull(findConflictingWaiter(lock.mode)).owner;
-    List<Hold> holds = listLateHolds(false, nowMs - INTERACTIVE_PREEMPTION_FACTOR * stallTimeoutMs);
+    List<Hold> holds = listLateHolds(false, nowMs - stalls.getInteractivePreemptionTimeoutMs());
     holds.removeIf(hold -> hold.owner.equals(blockedOwner));
     return holds;
   }

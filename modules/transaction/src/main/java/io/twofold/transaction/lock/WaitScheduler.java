@@ -34,9 +34,6 @@ final class WaitScheduler {
   /** How long a writer waits for a preemptible reader. */
   private static final long PREEMPTION_DELAY_MS = 100;
 
-  /** A preclaim that others wait for is revoked after this multiple of the stall timeout. */
-  private static final int PRECLAIM_STALL_FACTOR = 4;
-
   private static final TransactionError PREEMPTION_ERROR =
       new TransactionError(
           ErrorCode.LOCK_LOST, "a writer needed a key that the transaction has read");
@@ -46,12 +43,12 @@ final class WaitScheduler {
   final RefusalSeries refusalSeries = new RefusalSeries();
   final FrequentKeys awaitedKeys = new FrequentKeys();
   final ProbeScheduler probes;
+  final StallTimeouts stalls;
   private final EventLoop loop;
   private final LockTable table;
   private final LockStore store;
   private final int maxQueueLength;
   private final int waiterBudget;
-  private final long stallTimeoutMs;
   private final Counter waitCounter;
 
   private int waiterCount;
@@ -73,7 +70,7 @@ final class WaitScheduler {
     this.probes = new ProbeScheduler(loop, contendedLocks, probeStarter);
     this.maxQueueLength = settings.get(TransactionSettings.LOCK_QUEUE_LIMIT);
     this.waiterBudget = waiterBudget;
-    this.stallTimeoutMs = settings.get(TransactionSettings.LOCK_STALL_TIMEOUT);
+    this.stalls = new StallTimeouts(settings.get(TransactionSettings.LOCK_STALL_TIMEOUT));
     this.waitCounter = meters.counter("twofold.lock.waits");
   }
 
@@ -112,7 +109,7 @@ final class WaitScheduler {
 
   private @Nullable Hold tryJoinHolders(Lock lock, LockOwner owner, LockMode mode) {
     if (lock.queue == null
-        || !lock.queue.canJoinHolders(mode, owner.isCommitting(), loop.nowMs(), stallTimeoutMs)) {
+        || !lock.queue.canJoinHolders(mode, owner.isCommitting(), loop.nowMs())) {
       return null;
     }
     probes.onChanged(lock.queue);
@@ -269,7 +266,7 @@ final class WaitScheduler {
 
   private WaitQueue getOrCreateQueue(Lock lock) {
     if (lock.queue == null) {
-      lock.queue = new WaitQueue(lock, nextQueueNumber++, store, loop.nowMs());
+      lock.queue = new WaitQueue(lock, nextQueueNumber++, store, stalls, loop.nowMs());
       contendedLocks.add(lock);
       scheduleSweep();
     }
@@ -282,7 +279,7 @@ final class WaitScheduler {
   }
 
   void recordRelease(Hold hold, WaitQueue queue) {
-    queue.recordRelease(hold, loop.nowMs(), stallTimeoutMs);
+    queue.recordRelease(hold, loop.nowMs());
   }
 
   /** Schedules a dispatch for a lock that has lost a holder or a waiter. */
@@ -302,7 +299,7 @@ final class WaitScheduler {
     }
     queue.isDispatchScheduled = false;
     resumeConditionWaiters(lock, queue);
-    List<Waiter> group = queue.selectGrantable(loop.nowMs(), stallTimeoutMs);
+    List<Waiter> group = queue.selectGrantable(loop.nowMs());
     boolean isPassingWaiters = isPassingWaiters(lock);
     for (Waiter waiter : group) {
       if (waiter == queue.upgrader) {
@@ -381,7 +378,7 @@ final class WaitScheduler {
   }
 
   private void revokeStalledPreclaims() {
-    long latestGrantTimeMs = loop.nowMs() - PRECLAIM_STALL_FACTOR * stallTimeoutMs;
+    long latestGrantTimeMs = loop.nowMs() - stalls.getPreclaimTimeoutMs();
     List<Hold> stalled = table.preclaims.listHolds(contendedLocks, latestGrantTimeMs);
     stalled.forEach(table::release);
     stalled.forEach(hold -> dispatchWaiters(hold.lock));
@@ -410,7 +407,7 @@ final class WaitScheduler {
 
   /** A holder may have voted, so only its coordinator can abort it (R2). */
   private void requestPreemptions(WaitQueue queue) {
-    for (Hold hold : queue.listHoldsToPreempt(loop.nowMs(), stallTimeoutMs)) {
+    for (Hold hold : queue.listHoldsToPreempt(loop.nowMs())) {
       hold.isPreemptionRequested = true;
       hold.owner.requestPreemption(queue.getError(Refusal.PREEMPTION));
     }

@@ -56,8 +56,8 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   boolean isCommitting;
   boolean isGroup;
 
-  /** Whether the latest request came in an {@link ExecuteBatch}, and is not answered yet. */
-  boolean isUnansweredMember;
+  /** Whether the latest request is not answered yet, and {@link Votes} may answer it. */
+  boolean mayReplyInVotes;
 
   boolean isWaitReported;
   boolean confirmsWithBatch;

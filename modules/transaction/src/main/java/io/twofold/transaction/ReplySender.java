@@ -66,10 +66,10 @@ final class ReplySender<A extends Branch> {
 
   /** Sends a member's vote once the host's log is durable, or returns false. */
   boolean tryCollectLoggedVote(A branch) {
-    if (!branch.isUnansweredMember) {
+    if (!branch.mayReplyInVotes) {
       return false;
     }
-    branch.isUnansweredMember = false;
+    branch.mayReplyInVotes = false;
     voteToken.truncate(0);
     participant.encodeVoteToken(branch, voteToken);
     return loggedVotes.tryAddReply(branch, new ByteSlice().wrap(voteToken));
@@ -126,8 +126,8 @@ final class ReplySender<A extends Branch> {
       participant.encodeVoteToken(branch, voteToken);
     }
     boolean isCollected =
-        branch.isUnansweredMember && votes.tryAddReply(branch, executed.voteToken.wrap(voteToken));
-    branch.isUnansweredMember = false;
+        branch.mayReplyInVotes && votes.tryAddReply(branch, executed.voteToken.wrap(voteToken));
+    branch.mayReplyInVotes = false;
     if (isCollected) {
       return;
     }

@@ -9,6 +9,7 @@ import io.twofold.replication.ClusterContext;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Feature;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
 import io.twofold.transaction.Branch.State;
@@ -108,7 +109,11 @@ final class RequestRunner<A extends Branch> {
     branch.isCommitting = request.isCommitting();
     loop.recordStep(request.isCommitting() && request.requestNumber() == 1);
     branch.isGroup = request.isGroup();
-    branch.isUnansweredMember = request instanceof ExecuteBatch;
+    branch.mayReplyInVotes =
+        request instanceof ExecuteBatch
+            || (branch.isPrepareRequested
+                && request.requestNumber() == 1
+                && Feature.COHORTS.isEnabledAt(loop.getClusterVersion()));
     branch.isWaitReported = request.isWaitReported;
     branch.catalogVersion = request.catalogVersion();
     branch.otherVoters = request.otherVoters();

@@ -7,9 +7,9 @@ import io.twofold.transaction.ParticipantResponse.Executed;
 import java.util.List;
 
 /**
- * The replies to members of {@link ExecuteBatch}es of one coordinator term, of which the accessors
- * show one at a time. None has a rejection or deferred results, and {@link #results} is empty
- * unless a result has bytes.
+ * The replies to first requests of one coordinator term, mostly members of {@link ExecuteBatch}es,
+ * of which the accessors show one at a time. None has a rejection or deferred results, and {@link
+ * #results} is empty unless a result has bytes.
  */
 public final class Votes extends Executed {
   static final int TYPE = 10;

@@ -57,6 +57,12 @@ So the model's guess was about twice too high. In both runs **one saturated loop
 | A coordinator shard's loop was 42 to 50% busy on most machines, and 90 to 99% on three with 12 to 20 ms. | Their cores were half as fast. Credits kept the backlog out of the inbox. | A saturated loop on a slower machine counts as a queue, and only its shards move. |
 | A node with 4 cores of steal and 30 ms was mostly not slow, and got shards back as relief. | By inference, the peers' short queues raised the reference. | Queues below 50 ms count nowhere, and relief needs a node that is no longer slower. |
 
+## The replayed trace
+
+`bench slow-machines --trace support/traces/steal.csv --rate 20000 --warm-up 35 --duration 66 --vehicles 300000`, with those changes, on nine nodes and 14 cores, in one run:
+p99 was 51 ms before the pauses, 86 ms with them, and 63 ms in the last half. Three nodes were named, 9 shards moved, and none of the check-ins failed. Release 0.7.0 was not run beside it.
+An earlier pair of runs with 24 nodes on those cores was overloaded before any pause, and shows nothing.
+
 ## Other failures
 
 | Mistake | Effect | Now |

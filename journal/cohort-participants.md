@@ -10,7 +10,7 @@ and rows took 5.0. But its members were decided together and could not wait for 
 A batch is a compressed list of ordinary requests. `ExecuteBatch` extends `Execute`, and `Votes` extends `Executed`: each shows one member at a time. A member keeps its branch, its locks and its prepare record,
 which already shared one stored segment with the others of its Raft entry. So recovery, cuts, splits, indexes and both external databases needed no change, and no stored format is new.
 
-**The gain is small: to about 7.4 µs for rows, and about 7 for documents.** The shared branch was not built. I estimate its further gain at 2 µs from the table below.
+**The gain is small.** The last run without overload had 7.8 µs for rows and 7.5 for documents, at 200,000/s against 150,000/s for 0.7.0, and before R222 and the removal of the voter lists. The shared branch was not built. I estimate its further gain at 2 µs from the table below.
 
 ## Method
 
@@ -51,7 +51,7 @@ All are within the 9% by which equal code differed. So smaller branches would ga
 
 | Node runs | Result |
 |---|---|
-| A row that is written twice in one Raft entry is replaced in place | The applier fell from 200 to 165 ns for each add, and log bytes by 10%. The leader rose by 2 to 8%, which cancels that for three replicas. |
+| A row that is written twice in one Raft entry is replaced in place | The applier fell from 200 to 165 ns for each add, and log bytes by 10%. The leader rose by 2 to 10%, which cancels that for three replicas. |
 | The parallel collector | −6% and −20% on shared cores; +7% and +12% on idle ones |
 
 ## Where the time goes

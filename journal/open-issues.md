@@ -11,6 +11,7 @@ None is known.
 
 | Trigger | Name | Test |
 |---|---|---|
+| One caller reads hundreds of busy rows in a loop, while the cluster is loaded. | [Preclaims](preclaims.md) | None: it needs a limit on CPU time, which the simulator lacks |
 | Interactive transactions take exclusive locks on a few keys faster than the locks change hands. | Entry 6 | `HotKeyOverloadTest.transactionsThatCommitAboveTheCapacityTakeUnderASecond`. It shows the latency, not the fall of throughput on busy cores |
 | Several holders go idle on a row, one after another, while a conflicting request waits for it, and at least half of the row's recent interactive transactions are that slow. | `recheck-tools-4` | `LockTableTest.successiveIdleAddersDelayNoOtherAdder` |
 | One transaction writes several hundred thousand documents while other programs take the nodes' cores. | `stress-5` | None: it needs long pauses of the garbage collector, which a test cannot schedule |

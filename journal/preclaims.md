@@ -46,7 +46,9 @@ The simulator shows that without a limit on CPU time. The experiment above, for 
 
 The median ignores the transactions that hang on one lost shard, which a mean would follow. The price is that on a slow cluster an idle holder delays the other adders of its row for longer, by up to 1.5 s.
 
-The run on real processes has not been repeated with R223.
+**The goal of five times the p99 is missed on real processes.** With R223, in one run, the p99 went from 25 ms to 4.8 s and 12% failed. The reader's median was 6 ms and its p99 458 ms, and its slowest read took 4.3 s.
+Two check-ins in three waited for a lock, and the processes took 6.9 of the 8 cores, against 3.3 without the reader. The coordinators rose most, from 1.0 to 2.4 cores.
+So the next suspect is the CPU time of a wait, which can promote its member and starts probes, on code that is not compiled yet. That phase has not been profiled.
 
 Not built: an adder that waits only for its turn, and blocks a holder of the same row, could pass alone when a probe finds that cycle. Today one of the two is aborted and rerun.
 

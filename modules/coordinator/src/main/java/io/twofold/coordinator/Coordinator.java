@@ -74,6 +74,7 @@ public final class Coordinator {
   final RunningReads reads = new RunningReads();
   final WriteGroups writeGroups;
   final DeadlockHistory deadlockHistory;
+  final RestartQueue restartQueue;
   final ByteBudget.Account resultMemory;
   final AttemptMemory attemptMemory;
   final MinCatalogVersion minCatalogVersion;
@@ -120,6 +121,7 @@ public final class Coordinator {
     decisionLog = new DecisionLog(store, decisionGate, retentionPolicy, context.catalog());
 
     deadlockHistory = new DeadlockHistory(loop);
+    restartQueue = new RestartQueue(loop);
     minCatalogVersion = new MinCatalogVersion(store, context.catalog());
     feed = new FeedLog(store, context.catalog(), feedPolicy);
     links = new ParticipantLinks(loop, context, shardIndex, term);

@@ -24,6 +24,12 @@ final class OneShotTransaction extends Transaction {
   private final Work work;
   private int retryCount;
 
+  /**
+   * Whether it was preempted as a blocked holder, so that it restarts through the {@link
+   * RestartQueue}.
+   */
+  private boolean hasYieldedLocks;
+
   /** The writes for the feed, which are complete once the commands have run. */
   private byte[] feedWrites;
 
@@ -142,7 +148,8 @@ final class OneShotTransaction extends Transaction {
   @Override
   void onTick() {
     super.onTick();
-    if (attempt.isAwaitingParticipants()) {
+    if (attempt.isAwaitingParticipants()
+        || (hasYieldedLocks && coordinator.restartQueue.hasWaiter(this) && !endIfTimedOut())) {
       coordinator.writeGroups.endLeadership(this);
     }
   }
@@ -202,6 +209,9 @@ final class OneShotTransaction extends Transaction {
   void onEnded() {
     coordinator.reads.removeIfRead(request);
     coordinator.writeGroups.onEnded(this);
+    if (hasYieldedLocks) {
+      coordinator.restartQueue.remove(this);
+    }
   }
 
   @Override
@@ -350,10 +360,17 @@ final class OneShotTransaction extends Transaction {
     }
   }
 
-  /** Only the lock that was granted out of turn is at fault, so the rerun keeps its position. */
+  /**
+   * If only a lock that was granted out of turn is at fault, the rerun keeps its position. A
+   * blocked holder (R340) does not, since it would take its locks back from the waiters that it
+   * yields to.
+   */
   @Override
   void onPreempted(TransactionError error) {
-    if (group == null) {
+    if (group == null && error.code() == ErrorCode.OVERLOADED) {
+      hasYieldedLocks = true;
+      onRefused(new TransactionError(ErrorCode.LOCK_LOST, error.message()));
+    } else if (group == null) {
       Attempt preempted = attempt;
       onRefused(error);
       attempt.inheritQueuePosition(preempted, 0);
@@ -409,7 +426,11 @@ final class OneShotTransaction extends Transaction {
       orderingWork = latest;
     }
     replaceAttempt();
-    runAfter(getRetryDelayMs());
+    if (hasYieldedLocks) {
+      coordinator.restartQueue.add(this);
+    } else {
+      runAfter(getRetryDelayMs());
+    }
     retryCount++;
   }
 

@@ -112,6 +112,9 @@ public enum Feature {
 
   // Participants.
 
+  /** A participant preempts a blocked holder, which its coordinator restarts later (R340). */
+  WAIT_DEPTH_LIMIT(8),
+
   // Clients and gateways.
 
   // Leadership.

@@ -249,6 +249,11 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   }
 
   @Override
+  protected final boolean isRestartable() {
+    return isCommitting && requestNumber == 1 && !isGroup;
+  }
+
+  @Override
   protected final void onWaitStarted() {
     if (isWaitReported) {
       isWaitReported = false;

@@ -82,12 +82,16 @@ public final class DeadlockProber implements ProbeStarter {
   /** Handles a probe whose {@code path} ends with {@code wait}. */
   private void followWait(long probeId, WaitPath path, LockWait wait) {
     List<PathMember> members = path.members();
-    for (int index = members.size() - 2; index >= 0; index--) {
+    boolean isInCycle = false;
+    for (int index = members.size() - 2; index >= 0 && !isInCycle; index--) {
       LockOwner owner = ownerLookup.apply(members.get(index).attempt());
       if (owner != null && wait.isBlockedBy(owner)) {
         reportCycle(path.getSuffix(members.size() - index), wait.countBlockedWaiters(owner));
-        break;
+        isInCycle = true;
       }
+    }
+    if (!isInCycle && WaitDepthLimit.tryPreemptLastMember(path, wait, loop)) {
+      return;
     }
     if (path.isExtensible() && visits.tryAddVisit(probeId, wait.getQueueNumber(), members.size())) {
       sendProbe(probeId, path, wait.listBlockers());

@@ -73,6 +73,11 @@ public abstract class LockOwner {
     return false;
   }
 
+  /** Returns whether the running request is a whole transaction, so that a restart is cheap. */
+  protected boolean isRestartable() {
+    return false;
+  }
+
   /** Called when the owner joins the queue of a lock. */
   protected void onWaitStarted() {}
 

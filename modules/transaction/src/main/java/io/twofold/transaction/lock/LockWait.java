@@ -39,6 +39,15 @@ public final class LockWait {
     return !owner.equals(waiter.owner) && waiter.lock.findHold(owner) != null;
   }
 
+  public boolean isOwnerRestartable() {
+    return waiter.owner.isRestartable();
+  }
+
+  /** Asks the owner's coordinator to abort it, because others wait for its locks meanwhile. */
+  public void preemptOwner() {
+    waiter.owner.requestPreemption(queue.getError(WaitQueue.Refusal.BLOCKED_HOLDER));
+  }
+
   public List<Blocker> listBlockers() {
     return probes.listBlockers(waiter.lock, waiter.owner);
   }

@@ -29,6 +29,8 @@ final class WaitQueue {
     QUEUE_TOO_SLOW(ErrorCode.LOCK_TIMEOUT, "the queue for ", " is longer than the timeout allows"),
     TIMEOUT(ErrorCode.LOCK_TIMEOUT, "the request's timeout passed while it waited for ", ""),
     PREEMPTION(ErrorCode.LOCK_LOST, "an earlier request needed the lock on ", ""),
+    BLOCKED_HOLDER(
+        ErrorCode.OVERLOADED, "others needed the request's locks while it waited for ", ""),
     SECOND_UPGRADE(
         ErrorCode.DEADLOCK,
         "deadlock with an older transaction that also upgrades its lock on ",

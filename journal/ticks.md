@@ -89,6 +89,11 @@ All at 40,000/s, in the same way.
 My guess was that staggered waves and timers made the remaining frames. A count by content showed otherwise: **the 5% of reads made about 45% of them.**
 A coordinator sent 1,020 frames a second for commits, 670 for confirmations, 610 for releases, 560 for first steps, 550 for appends and 500 for ReadIndex heartbeats, each of which has a reply.
 
+## Many shapes at a low rate
+
+`bench varied` at 3,000/s from 32 clients gives each gateway 1,000/s, for which it chose ticks of 2 ms. In one run of each build, a commit took 2,300 µs against 2,100 on 0.7.0, and the p50 was 5.4 ms against 3.7.
+The generator's share rose as much as the nodes', so the CPU time is probably equal. **There is no gain at this rate.** A low rate now gets no period below half of `max_tick_ms`; that was not measured again.
+
 ## What remains at 40,000/s
 
 With ticks of 10 ms and cohorts, `bench checkin` took 6.2 cores with the JIT, at a p99 of 29 ms, in one run beside 18 busy cores. **The target of 4 cores is not reached.**

@@ -161,6 +161,10 @@ public final class TickSchedule {
   private int computePeriodMs(double rate) {
     double burstLimitMs = 1000.0 * MAX_TRANSACTIONS_PER_GATEWAY * gatewayCount / rate;
     int targetMs = maxPeriodMs;
+    if (2 * rate < (double) ratePerPeriodMs * maxPeriodMs) {
+      // At a low rate, a period below half of the maximum adds latency and saves nothing.
+      return 0;
+    }
     while (targetMs > rate / ratePerPeriodMs
         || (targetMs > burstLimitMs && targetMs >= 2 * MIN_PERIOD_MS)) {
       targetMs /= 2;

@@ -1,9 +1,12 @@
 package io.twofold.model;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.twofold.model.TableIndexes.Index;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -102,6 +105,36 @@ public final class IndexSortTypes {
     Map<String, Catalog.Table> tables = new LinkedHashMap<>(catalog.tables());
     tables.replaceAll((name, table) -> updateTable(table, newVersion, usesFurtherTypes));
     return tables.equals(catalog.tables()) ? catalog : catalog.withTables(newVersion, tables);
+  }
+
+  /**
+   * Returns the {@code xml[]} columns that are read without their declarations, because an index
+   * holds that text of release 0.7.0. The finalization gives them a sort type, which rebuilds it.
+   */
+  public static Set<String> listFormerXmlArrays(Catalog.Table table) {
+    return table.indexes().definitions().stream()
+        .flatMap(
+            index ->
+                index.columns().stream()
+                    .filter(name -> index.getSortType(index.columns().indexOf(name)).isEmpty()))
+        .filter(name -> table.schema().getColumn(name).traits().type().equals(XML + ARRAY_SUFFIX))
+        .collect(toSet());
+  }
+
+  /**
+   * Alters each table whose {@link #listFormerXmlArrays} differ from those in {@code previous}. Its
+   * cached rows and open transactions would otherwise hold another text than its indexes.
+   */
+  public static Catalog alterRereadTables(Catalog previous, Catalog next) {
+    Map<String, Catalog.Table> tables = new LinkedHashMap<>(next.tables());
+    tables.replaceAll(
+        (name, table) -> {
+          Catalog.Table former = previous.tables().get(name);
+          return former == null || listFormerXmlArrays(former).equals(listFormerXmlArrays(table))
+              ? table
+              : table.withAlteredVersion(next.version());
+        });
+    return tables.equals(next.tables()) ? next : next.withTables(next.version(), tables);
   }
 
   /** Returns whether any index of {@code catalog} has a sort type. */

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
+import io.twofold.model.IndexSortTypes;
 import io.twofold.model.ColumnType;
 import io.twofold.model.Value;
 import io.twofold.replication.ReplicatedStore.Entry;
@@ -20,6 +21,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -44,6 +46,7 @@ final class SqlTable {
 
   private final Catalog.Table table;
   private final TableLayout layout;
+  private final Set<String> formerXmlArrays;
   private final String name;
 
   /** Excludes child tables, but not partitions. */
@@ -80,6 +83,7 @@ final class SqlTable {
     this.source = isPartitioned ? qualifiedName : "ONLY " + qualifiedName;
     this.table = table;
     this.layout = new TableLayout(table);
+    this.formerXmlArrays = IndexSortTypes.listFormerXmlArrays(table);
     this.name = qualifiedName;
     this.keyColumns = layout.getKeyColumns();
     this.valueColumns =
@@ -452,20 +456,8 @@ final class SqlTable {
     return "t.%s%s::%s"
         .formatted(
             quoteName(column.name()),
-            hasEarlierEntries(column) ? "" : PrintedTypes.getExactCast(column),
+            formerXmlArrays.contains(column.name()) ? "" : PrintedTypes.getExactCast(column),
             SqlType.getName(column));
-  }
-
-  /**
-   * Returns whether an index may hold the text that release 0.7.0 read. The finalization gives an
-   * {@code xml[]} a sort type, which rebuilds that index.
-   */
-  private boolean hasEarlierEntries(Column column) {
-    return table.indexes().definitions().stream()
-        .anyMatch(
-            index ->
-                index.columns().contains(column.name())
-                    && index.getSortType(index.columns().indexOf(column.name())).isEmpty());
   }
 
   private static String formatUnnest(Column column) {

@@ -252,11 +252,38 @@ class IndexSortTypeTest extends AttachedCluster {
     assertThat(listIds("t", "by_owner", OWNER, false)).containsExactly(2L, 1L);
 
     restartHosts(version);
+    assertThat(readRow("t", 1).get("pages")).as("is now cached").isEqualTo(Value.of("{<a/>}"));
     cluster.cluster.waitFor(
         "the upgrade ends", cluster.getService().changeCluster(new ClusterChange.Finalize()));
     cluster.world.runFor(3_000);
 
     assertThat(listIds("t", "by_owner", OWNER, false)).containsExactly(1L, 2L);
+    Value pages = readRow("t", 1).get("pages");
+    assertThat(pages.asString()).contains("<?xml");
+    assertThat(listIds("t", "by_pages", Map.of("pages", pages), false)).containsExactly(1L);
+  }
+
+  @Test
+  void cachedXmlArrayMatchesItsIndexAfterTheAdditionAndTheFinalization() {
+    startCluster(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, pages xml[]);
+        INSERT INTO t VALUES (1, ARRAY['<?xml version="1.0"?><a/>'::xml])
+        """);
+    int version = Feature.FURTHER_SORT_TYPES.getVersion();
+    restartHosts(version - 1);
+    attachAll();
+    restartHosts(version);
+    assertThat(readRow("t", 1).get("pages").asString()).contains("<?xml");
+
+    cluster.changeSchema(new SchemaChange.AddIndex("t", "by_pages", List.of("pages")));
+    Value formerPages = readRow("t", 1).get("pages");
+    List<Long> formerIds = listIds("t", "by_pages", Map.of("pages", formerPages), false);
+    cluster.cluster.waitFor(
+        "the upgrade ends", cluster.getService().changeCluster(new ClusterChange.Finalize()));
+    cluster.world.runFor(3_000);
+
+    assertThat(formerIds).containsExactly(1L);
     Value pages = readRow("t", 1).get("pages");
     assertThat(pages.asString()).contains("<?xml");
     assertThat(listIds("t", "by_pages", Map.of("pages", pages), false)).containsExactly(1L);

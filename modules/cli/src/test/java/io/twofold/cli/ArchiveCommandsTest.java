@@ -1,5 +1,8 @@
 package io.twofold.cli;
 
+import java.util.Map;
+import java.util.HashMap;
+import io.twofold.cli.archive.BucketKeys;
 import static io.twofold.cli.CommandRun.run;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNullElse;
@@ -177,6 +180,33 @@ class ArchiveCommandsTest {
         writeCredentials(
             directory.resolve("cluster"), proxy.getAccess(), server.getAccess().secretAccessKey());
         ColdCommandsTest.checkFaultsOfABucket(cluster, proxy, server.getAccess());
+      }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cold", "archive"})
+    void keysThatCannotListALocationInUseDoNotReplaceTheWorkingOnes(String command)
+        throws Exception {
+      String url = "s3://" + SeaweedServer.BUCKET + "/keys-" + command;
+      Path configFile = directory.resolve("cluster/cluster.yaml");
+      Path credentials = configFile.resolveSibling("archive-credentials");
+      S3Access access = server.getAccess();
+      try (SingleNodeCluster cluster = new SingleNodeCluster(directory)) {
+        writeCredentials(configFile.getParent(), access, access.secretAccessKey());
+        run(command, "start", "--to", url, "--connect", cluster.getGrpcAddress()).assertSuccess();
+        Map<String, String> environment = new HashMap<>();
+        environment.put("AWS_ENDPOINT_URL", access.endpoint().toString());
+        environment.put("AWS_ACCESS_KEY_ID", access.accessKeyId());
+        environment.put("AWS_SECRET_ACCESS_KEY", "wrong-secret");
+
+        assertThatThrownBy(
+                () -> BucketKeys.startWithKeys(cluster.client, configFile, environment, () -> 0))
+            .hasMessageContainingAll("cannot list " + url, "HTTP 403");
+        assertThat(credentials).content().contains(access.secretAccessKey());
+
+        environment.put("AWS_SECRET_ACCESS_KEY", access.secretAccessKey());
+        BucketKeys.startWithKeys(cluster.client, configFile, environment, () -> 0);
+        assertThat(credentials).content().startsWith("AWS_ACCESS_KEY_ID=");
       }
     }
 

@@ -2,6 +2,7 @@ package io.twofold.cli;
 
 import static io.twofold.cli.CommandRun.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -18,6 +19,7 @@ import io.twofold.runtime.process.Waiting;
 import io.twofold.storage.Directories;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -94,6 +96,9 @@ class ArchiveExportTest {
     }
     client.createTable(new TableSchema("types", List.of("id"), List.of(), columns));
     client.createTable(new TableSchema("fine", List.of("id"), List.of(), columns));
+    Column price =
+        new Column("price", ColumnType.DECIMAL, false, null, null, null, 9, 2, 0, SqlTraits.NONE);
+    client.createTable(new TableSchema("prices", List.of("price"), List.of(), List.of(price)));
     Map<String, Value> values =
         Map.of(
             "a_int64", Value.of(Long.MIN_VALUE),
@@ -110,6 +115,8 @@ class ArchiveExportTest {
             "types",
             new Operation.RowPut("types", Map.of("id", Value.of(1)), values),
             new Operation.RowPut("types", Map.of("id", Value.of(2)), Map.of()),
+            new Operation.RowPut(
+                "prices", Map.of("price", Value.of(new BigDecimal("-9999999.9"))), Map.of()),
             new Operation.RowPut(
                 "fine",
                 Map.of("id", Value.of(1)),
@@ -181,6 +188,15 @@ class ArchiveExportTest {
   }
 
   @Test
+  void decimalOfNineDigitsIsAnInt32() throws Exception {
+    export("parquet", "--tables", "prices").assertSuccess();
+
+    assertThat(queryDuckDb("from 'prices/*.parquet'")).isEqualTo("-9999999.90");
+    assertThat(queryDuckDb("select distinct type from parquet_metadata('prices/*.parquet')"))
+        .isEqualTo("INT32");
+  }
+
+  @Test
   void timeBelowAMicrosecondFailsUnlessItIsText() throws Exception {
     run(
             "export",
@@ -248,6 +264,33 @@ class ArchiveExportTest {
     export("jsonl").assertFailure("other files");
     export("jsonl", "--tables", "billing", "--partition", "0/2").assertSuccess();
     export("parquet", "--tables", "billing", "--partition", "1/2").assertFailure("format JSONL");
+  }
+
+  @Test
+  void absentWorkDirectoryIsCreated() {
+    Path workDirectory = directory.resolve("absent/work");
+
+    export("jsonl", "--work-directory", workDirectory).assertSuccess();
+
+    assertThat(workDirectory).isEmptyDirectory();
+  }
+
+  @Test
+  void onlyTheTemporaryFilesOfAKilledExportAreDeleted(@TempDir Path workDirectory)
+      throws IOException {
+    for (String name : List.of("twofold-work-killed", "twofold-work-running", "unrelated")) {
+      Files.createDirectories(workDirectory.resolve(name).resolve("data/shards"));
+      Files.createFile(workDirectory.resolve(name).resolve("lock"));
+    }
+
+    try (FileChannel lockFile =
+        FileChannel.open(workDirectory.resolve("twofold-work-running/lock"), WRITE)) {
+      lockFile.lock();
+      export("jsonl", "--work-directory", workDirectory).assertSuccess();
+    }
+
+    assertThat(workDirectory.toFile().list())
+        .containsExactlyInAnyOrder("twofold-work-running", "unrelated");
   }
 
   private CommandRun export(String format, Object... options) {

@@ -54,6 +54,9 @@ class ColdCommandsTest {
       assertThat(run("cold", "status", "--connect", address, "--json").assertSuccess())
           .contains(
               "\"cold_documents\":2", "\"cold_bytes\":", "\"erased_until\":", "\"after\":\"1s\"");
+      assertThat(cluster.get("/v1/cold").json().at("/collections/0").fieldNames())
+          .toIterable()
+          .containsExactly("name", "after", "cold_documents", "cold_bytes");
       assertThat(readTrip(cluster, "large").results())
           .containsExactly(new Result.Document(largeTrip));
       Operation append = new Operation.DocumentAppend("trips", "small", "", "2", false);

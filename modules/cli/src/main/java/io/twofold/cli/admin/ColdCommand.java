@@ -2,6 +2,7 @@ package io.twofold.cli.admin;
 
 import io.twofold.cli.ClusterOption;
 import io.twofold.cli.OutputOption;
+import io.twofold.cli.archive.BucketKeys;
 import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.CommandException;
 import io.twofold.configuration.credentials.ArchiveStores;
@@ -52,7 +53,7 @@ public final class ColdCommand {
           () -> client.await(client.getColdTier().startColdTier(url.toString()));
       printStatus(
           url instanceof StoreUrl.S3 && configFile.isPresent()
-              ? ArchiveStores.startWithKeys(configFile.get(), System.getenv(), start)
+              ? BucketKeys.startWithKeys(client, configFile.get(), System.getenv(), start)
               : start.get(),
           output);
     }

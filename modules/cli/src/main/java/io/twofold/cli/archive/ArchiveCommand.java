@@ -15,7 +15,6 @@ import io.twofold.objectstore.ObjectStore;
 import io.twofold.objectstore.StoreUrl;
 import io.twofold.runtime.Settings;
 import io.twofold.server.json.ArchiveJson;
-import io.twofold.storage.Directories;
 import io.twofold.storage.StorageEngine;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -62,7 +61,7 @@ public final class ArchiveCommand {
       output.print(
           ArchiveJson.listFields(
               url instanceof StoreUrl.S3 && local.isPresent() && !isRunningElsewhere(client, url)
-                  ? ArchiveStores.startWithKeys(local.get().getConfigFile(), System.getenv(), start)
+                  ? BucketKeys.startWithKeys(client, local.get().getConfigFile(), System.getenv(), start)
                   : start.get()));
     }
   }
@@ -133,27 +132,24 @@ public final class ArchiveCommand {
   /** The start would be refused, and must not replace the keys of the archive that runs. */
   private static boolean isRunningElsewhere(TwofoldClient client, StoreUrl url) {
     ArchiveStatus status = client.await(client.getArchive().getArchiveStatus());
-    return status.state() != ArchiveStatus.State.STOPPED
-        && status.state() != ArchiveStatus.State.DIVERGED
+    return BucketKeys.isRunning(status)
         && !url.toString().equals(status.url());
   }
 
   private static ArchiveVerification verifyWithoutCluster(StoreUrl url, boolean isDeep)
       throws IOException {
-    Path directory = Files.createTempDirectory("twofold-verification-");
-    try (ObjectStore store = new ArchiveStores(null).openStore(url);
-        StorageEngine engine = ArchiveRestore.openEngine(directory, Settings.DEFAULTS);
+    try (WorkDirectory directory = new WorkDirectory(Path.of(System.getProperty("java.io.tmpdir")));
+        ObjectStore store = new ArchiveStores(null).openStore(url);
+        StorageEngine engine = ArchiveRestore.openEngine(directory.getPath(), Settings.DEFAULTS);
         ExecutorService workers = Executors.newFixedThreadPool(VERIFIER_THREAD_COUNT)) {
       StateDigester digester =
           new StateDigester(
               engine,
               ArchiveRestore.createMemoryPlan(),
-              Files.getFileStore(directory)::getUsableSpace);
+              Files.getFileStore(directory.getPath())::getUsableSpace);
       return new ArchiveVerifier(Archive.open(store, url), isDeep ? digester : null)
           .verifyArchive(workers)
           .join();
-    } finally {
-      Directories.deleteRecursively(directory);
     }
   }
 }

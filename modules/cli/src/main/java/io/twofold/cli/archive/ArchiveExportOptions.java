@@ -7,12 +7,10 @@ import io.twofold.model.StoreName;
 import io.twofold.objectstore.ObjectStore;
 import io.twofold.objectstore.StoreUrl;
 import io.twofold.runtime.Settings;
-import io.twofold.storage.Directories;
 import io.twofold.storage.StorageEngine;
 import io.twofold.transfer.export.ArchiveExport;
 import io.twofold.transfer.export.ExportOptions;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -103,11 +101,11 @@ public final class ArchiveExportOptions {
     StoreUrl archiveUrl = ArchiveStores.parseLocation(location);
     StoreUrl outputUrl = ArchiveStores.parseLocation(outputLocation);
     ArchiveStores stores = new ArchiveStores(null);
-    Path workDirectory = Files.createTempDirectory(workParent, "twofold-export-");
-    try (ObjectStore archiveStore = stores.openStore(archiveUrl);
+    try (WorkDirectory workDirectory = new WorkDirectory(workParent);
+        ObjectStore archiveStore = stores.openStore(archiveUrl);
         ObjectStore outputStore = stores.openStore(outputUrl);
         StorageEngine engine =
-            ArchiveRestore.openEngine(workDirectory.resolve("shards"), Settings.DEFAULTS)) {
+            ArchiveRestore.openEngine(workDirectory.getPath().resolve("shards"), Settings.DEFAULTS)) {
       ArchiveExport.Report report =
           new ArchiveExport(
                   Archive.open(archiveStore, archiveUrl),
@@ -115,7 +113,7 @@ public final class ArchiveExportOptions {
                   outputStore,
                   engine,
                   ArchiveRestore.createMemoryPlan(),
-                  workDirectory)
+                  workDirectory.getPath())
               .exportPartition(part, stores);
       Map<String, Object> fields = new LinkedHashMap<>();
       fields.put("time", report.time().toString());
@@ -124,8 +122,6 @@ public final class ArchiveExportOptions {
       fields.put("records", report.records());
       fields.put("complete", report.isComplete());
       return fields;
-    } finally {
-      Directories.deleteRecursively(workDirectory);
     }
   }
 

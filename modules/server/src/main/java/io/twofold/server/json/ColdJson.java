@@ -22,7 +22,16 @@ public final class ColdJson {
     fields.put("lowest_pin", status.lowestPin());
     fields.put("foreign_pins", status.foreignPins());
     fields.put("problem", status.problem());
-    fields.put("collections", status.collections());
+    fields.put("collections", status.collections().stream().map(ColdJson::listFields).toList());
+    return fields;
+  }
+
+  private static Map<String, Object> listFields(ColdStatus.TieredCollection collection) {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("name", collection.name());
+    fields.put("after", collection.after());
+    fields.put("cold_documents", collection.coldDocuments());
+    fields.put("cold_bytes", collection.coldBytes());
     return fields;
   }
 }

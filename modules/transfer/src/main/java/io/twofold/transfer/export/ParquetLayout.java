@@ -32,6 +32,9 @@ record ParquetLayout<T>(
     MessageType schema, ParquetProperties properties, BiConsumer<T, RecordConsumer> encoder) {
   private static final int UUID_BYTES = 16;
 
+  /** The library logs a warning for each file that has such a decimal in an INT64. */
+  private static final int INT32_DIGITS = 9;
+
   /** A document's text stays verbatim, so its numbers are exact. */
   static ParquetLayout<ExportedDocument> ofCollection(String name) {
     return new ParquetLayout<>(
@@ -105,7 +108,7 @@ record ParquetLayout<T>(
                           LogicalTypeAnnotation.timestampType(
                               true, LogicalTypeAnnotation.TimeUnit.MICROS));
           case DECIMAL ->
-              Types.primitive(INT64, repetition)
+              Types.primitive(column.precision() > INT32_DIGITS ? INT64 : INT32, repetition)
                   .as(LogicalTypeAnnotation.decimalType(column.scale(), column.precision()));
           case DATE -> Types.primitive(INT32, repetition).as(LogicalTypeAnnotation.dateType());
           case UUID ->
@@ -131,6 +134,8 @@ record ParquetLayout<T>(
       case Value.Timestamp(Instant time) when timestamps == ExportOptions.TimestampType.STRING ->
           consumer.addBinary(Binary.fromString(time.toString()));
       case Value.Timestamp(Instant time) -> consumer.addLong(toMicroseconds(time, table, column));
+      case Value.Decimal(BigDecimal number) when column.precision() <= INT32_DIGITS ->
+          consumer.addInteger(number.setScale(column.scale()).unscaledValue().intValueExact());
       case Value.Decimal(BigDecimal number) ->
           consumer.addLong(number.setScale(column.scale()).unscaledValue().longValueExact());
       case Value.Date(LocalDate date) -> consumer.addInteger(Math.toIntExact(date.toEpochDay()));

@@ -1,14 +1,12 @@
 package io.twofold.cli;
 
-import java.util.Map;
-import java.util.HashMap;
-import io.twofold.cli.archive.BucketKeys;
 import static io.twofold.cli.CommandRun.run;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twofold.cli.archive.BucketKeys;
 import io.twofold.cli.archive.RestoreMarker;
 import io.twofold.cli.transfer.RestoreCommand;
 import io.twofold.configuration.ConfigFile;
@@ -28,6 +26,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Nested;

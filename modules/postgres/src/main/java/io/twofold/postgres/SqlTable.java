@@ -6,8 +6,8 @@ import static java.util.stream.Collectors.joining;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
-import io.twofold.model.IndexSortTypes;
 import io.twofold.model.ColumnType;
+import io.twofold.model.IndexSortTypes;
 import io.twofold.model.Value;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.rowstore.external.RowDatabase;

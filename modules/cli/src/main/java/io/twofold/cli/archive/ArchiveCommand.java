@@ -61,7 +61,8 @@ public final class ArchiveCommand {
       output.print(
           ArchiveJson.listFields(
               url instanceof StoreUrl.S3 && local.isPresent() && !isRunningElsewhere(client, url)
-                  ? BucketKeys.startWithKeys(client, local.get().getConfigFile(), System.getenv(), start)
+                  ? BucketKeys.startWithKeys(
+                      client, local.get().getConfigFile(), System.getenv(), start)
                   : start.get()));
     }
   }
@@ -132,13 +133,13 @@ public final class ArchiveCommand {
   /** The start would be refused, and must not replace the keys of the archive that runs. */
   private static boolean isRunningElsewhere(TwofoldClient client, StoreUrl url) {
     ArchiveStatus status = client.await(client.getArchive().getArchiveStatus());
-    return BucketKeys.isRunning(status)
-        && !url.toString().equals(status.url());
+    return BucketKeys.isRunning(status) && !url.toString().equals(status.url());
   }
 
   private static ArchiveVerification verifyWithoutCluster(StoreUrl url, boolean isDeep)
       throws IOException {
-    try (WorkDirectory directory = new WorkDirectory(Path.of(System.getProperty("java.io.tmpdir")));
+    try (WorkDirectory directory =
+            new WorkDirectory(Path.of(System.getProperty("java.io.tmpdir")));
         ObjectStore store = new ArchiveStores(null).openStore(url);
         StorageEngine engine = ArchiveRestore.openEngine(directory.getPath(), Settings.DEFAULTS);
         ExecutorService workers = Executors.newFixedThreadPool(VERIFIER_THREAD_COUNT)) {

@@ -105,7 +105,8 @@ public final class ArchiveExportOptions {
         ObjectStore archiveStore = stores.openStore(archiveUrl);
         ObjectStore outputStore = stores.openStore(outputUrl);
         StorageEngine engine =
-            ArchiveRestore.openEngine(workDirectory.getPath().resolve("shards"), Settings.DEFAULTS)) {
+            ArchiveRestore.openEngine(
+                workDirectory.getPath().resolve("shards"), Settings.DEFAULTS)) {
       ArchiveExport.Report report =
           new ArchiveExport(
                   Archive.open(archiveStore, archiveUrl),

@@ -39,7 +39,10 @@ import org.junit.jupiter.params.provider.ValueSource;
  * simulator cannot do.
  */
 class LocalStoreConcurrencyTest {
-  private static final int ROUND_COUNT = 60;
+
+  /** About half of them have a cold cache at each takeover, and appends in every keyspace. */
+  private static final int ROUND_COUNT = 120;
+
   private static final int KEY_COUNT = 2_000;
   private static final int TRANSIENT_KEYSPACE = 3;
   private static final int APPENDED_KEYSPACE = 2;
@@ -217,7 +220,7 @@ class LocalStoreConcurrencyTest {
         case 4, 5 -> {
           if (leader == null) {
             leader = store.beginLeadership();
-            for (int count = 0; count < KEY_COUNT; count++) {
+            for (int count = 0; isWarm && count < KEY_COUNT; count++) {
               byte[] key = drawKey(random.nextInt(1, 3));
               leader.get(key, value -> assertThat(value).isEqualTo(expected.get(key)));
             }

@@ -61,10 +61,12 @@ public record ClusterMetadata(
   public ClusterMetadata withCatalog(Catalog changed) {
     Catalog newCatalog =
         Feature.INDEX_SORT_TYPES.isEnabledAt(state.clusterVersion())
-            ? IndexSortTypes.alterRereadTables(catalog, IndexSortTypes.updateIndexes(
-                changed,
-                Math.max(changed.version(), catalog.version() + 1),
-                Feature.FURTHER_SORT_TYPES.isEnabledAt(state.clusterVersion())))
+            ? IndexSortTypes.alterRereadTables(
+                catalog,
+                IndexSortTypes.updateIndexes(
+                    changed,
+                    Math.max(changed.version(), catalog.version() + 1),
+                    Feature.FURTHER_SORT_TYPES.isEnabledAt(state.clusterVersion())))
             : changed;
     Catalog recorded =
         newCatalog.version() > catalog.version()

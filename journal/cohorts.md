@@ -86,6 +86,16 @@ I blamed the credit windows, but the one loop that ran each of those shards was 
 
 That run had 12 coordinator shards and committed 555,000/s. With 72, the former default, a run of the same commit on those machines had 441,000/s. `init` now creates two for each host, so that a loop has half of that load.
 
+A third run at saturation committed 212,000/s at 58 µs, with the other changes made meanwhile. Three variants took six turns of 3 s each in it, and none differed:
+
+| Variant | Median commits a second |
+|---|--:|
+| Every transaction locks its rows first, which bursts of deadlocks keep switched on at saturation | 213,000 |
+| The same, with windows that ignore the decision's delay and may shrink at once | 206,000 |
+| Bursts may use the deadlock allowance of the previous 500 ms before that order applies (not kept) | 209,000 |
+
+The run with steal had suggested that the order costs 15% (130,000 against 152,000/s without it). The allowance may still help the p99 below saturation, where one stall doubles the latency for 3 s; that is not measured.
+
 ## Where the coordinator loops spend their time
 
 µs for each commit, sampled at 150,000/s and in that later run at saturation. The first column is scaled from 6.7 to the 9.9 of `schedstat`; it still understates the start of calls.

@@ -92,7 +92,7 @@ A coordinator sent 1,020 frames a second for commits, 670 for confirmations, 610
 ## Many shapes at a low rate
 
 `bench varied` at 3,000/s from 32 clients gives each gateway 1,000/s, for which it chose ticks of 2 ms. In one run of each build, a commit took 2,300 µs against 2,100 on 0.7.0, and the p50 was 5.4 ms against 3.7.
-The generator's share rose as much as the nodes', so the CPU time is probably equal. **There is no gain at this rate.** A low rate now gets no period below half of `max_tick_ms`; that was not measured again.
+The generator's share rose as much as the nodes', so the CPU time is probably equal. **There is no gain at this rate.** Ticks now start at 1,667/s for a gateway and 5,000/s for a client, with a period of 5 ms; that was not measured again.
 
 ## What remains at 40,000/s
 

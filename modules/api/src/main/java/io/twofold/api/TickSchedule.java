@@ -24,6 +24,11 @@ public final class TickSchedule {
   /** A commit takes longer than this, so a shorter period would leave no node idle. */
   private static final int MIN_PERIOD_MS = 2;
 
+  /**
+   * A rate that allows only a shorter period gets no ticks, which would add latency for no gain.
+   */
+  private static final int MIN_LOW_RATE_PERIOD_MS = 5;
+
   /** Each stage works through a larger burst for so long that the next one sits idle. */
   private static final int MAX_TRANSACTIONS_PER_GATEWAY = 500;
 
@@ -161,8 +166,7 @@ public final class TickSchedule {
   private int computePeriodMs(double rate) {
     double burstLimitMs = 1000.0 * MAX_TRANSACTIONS_PER_GATEWAY * gatewayCount / rate;
     int targetMs = maxPeriodMs;
-    if (2 * rate < (double) ratePerPeriodMs * maxPeriodMs) {
-      // At a low rate, a period below half of the maximum adds latency and saves nothing.
+    if (rate / ratePerPeriodMs < MIN_LOW_RATE_PERIOD_MS) {
       return 0;
     }
     while (targetMs > rate / ratePerPeriodMs

@@ -13,7 +13,7 @@ class TickScheduleTest {
   private int periodMs;
 
   @ParameterizedTest
-  @CsvSource({"1, 0", "3, 0", "5, 4", "40, 8", "100, 4", "2000, 2"})
+  @CsvSource({"1, 0", "3, 0", "6, 4", "40, 8", "100, 4", "2000, 2"})
   void periodFollowsTheRate(int countPerMs, int expectedPeriodMs) {
     runLoad(2_000, period -> countPerMs);
     assertThat(runLoad(60_000, period -> countPerMs)[expectedPeriodMs]).isGreaterThan(57_000);

@@ -12,6 +12,8 @@ import io.twofold.simulator.contention.CounterCluster.Session;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -94,6 +96,28 @@ class WaitDepthTest {
     var _ = cluster.assertBlocked(cluster.submit(DOCUMENTS.read(chainCount)));
     idleHolder.commit();
     assertThat(replies).allMatch(reply -> cluster.waitFor(reply).isCommitted());
+  }
+
+  @Test
+  void restartsBeyondTheWindowHoldNoLocks() {
+    int chainCount = 40;
+    var _ = submitAll(chainCount, key -> cluster.submit(ROWS.read(0), DOCUMENTS.write(key, 2)));
+    var _ = submitAll(chainCount, key -> cluster.submit(DOCUMENTS.read(key), ROWS.write(key, 3)));
+    var _ = submitAll(chainCount, key -> cluster.submit(ROWS.read(key), DOCUMENTS.read(0)));
+
+    List<CompletableFuture<Reply>> reads =
+        submitAll(chainCount, key -> cluster.submit(DOCUMENTS.read(key)));
+
+    // Each of the two coordinator shards starts with a window of 8.
+    assertThat(reads).filteredOn(read -> !read.isDone()).hasSize(16);
+  }
+
+  private List<CompletableFuture<Reply>> submitAll(
+      int keyCount, IntFunction<CompletableFuture<Reply>> submitForKey) {
+    List<CompletableFuture<Reply>> replies =
+        IntStream.rangeClosed(1, keyCount).mapToObj(submitForKey).toList();
+    cluster.world.runFor(100);
+    return replies;
   }
 
   /** Returns a one-shot transaction that holds document {@code key} and waits for row 0. */

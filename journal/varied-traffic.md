@@ -21,7 +21,7 @@ The simulator shows the first effect without any cost of computation, and counts
 | 3 | 6,000 | 2,303 | 4,772 | 1,246,000 | 1,318,000 | 2,012 | 54 |
 | 4 | 1,900 | 788 | 5,884 | 2,203,000 | 2,256,000 | 2,268 | 404 |
 
-Write groups were the first guess, and wrong: the collapse begins while they have 2 to 5 members a second. On real processes, 0.7.0 sent 256 KB for each commit. No CPU profile was taken.
+Write groups were the first guess, and wrong: the collapse begins while they have 2 to 5 members a second. On real processes, 0.7.0 sent 256 KB for each commit. That state was not profiled.
 
 ## Design
 
@@ -66,7 +66,10 @@ So the busiest keys still bound the rate, and 20,000/s at Zipf 0.7 needs commits
 
 The slowest measured second committed 5,040. The backlog of the warm-up peaked at 44,000 requests and was 31,000 at the end, so this run does not show a recovery.
 
+A further run after the change offered 4,000/s to a fifth of the keys, on nine cores that other programs shared. It committed 2,662/s, and 19% failed.
+Deadlock detection was in 13% of its 4,376 Java Flight Recorder samples, the participants' requests in 14%, and timers in 21%. The rest was spread thinly.
+
 ## Open
 
-The target of 20,000/s at a p99 of 250 ms is not shown. The cores are still busy at 8,000/s, and the next step is a profile of that state and of a warm cluster without a backlog.
+The target of 20,000/s at a p99 of 250 ms is not shown. The cores are still busy at 8,000/s, and the next step is a profile of a warm cluster on idle cores, with and without a backlog.
 `exclusive`, `deadlock`, `hot-row` and `checkin` were not measured again on real processes.

@@ -53,7 +53,10 @@ class ColdCommandsTest {
 
       assertThat(run("cold", "status", "--connect", address, "--json").assertSuccess())
           .contains(
-              "\"cold_documents\":2", "\"cold_bytes\":", "\"erased_until\":", "\"after\":\"1s\"");
+              "\"cold_documents\":2",
+              "\"cold_bytes\":",
+              "\"erased_until\":",
+              "\"after\":\"1s\",\"cold_documents\":2,\"cold_bytes\":");
       assertThat(cluster.get("/v1/cold").json().at("/collections/0").fieldNames())
           .toIterable()
           .containsExactly("name", "after", "cold_documents", "cold_bytes");

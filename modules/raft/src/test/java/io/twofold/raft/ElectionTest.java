@@ -163,6 +163,33 @@ class ElectionTest {
   }
 
   @Test
+  void leaderWithAStalledDiskCompletesATransfer() {
+    RaftCluster cluster = RaftCluster.startWithLeader(8);
+    cluster.getNode(1).setMaxWorkerDelayMs(10_000_000);
+    long stallMs = cluster.world.nowMs();
+    long command = cluster.propose(1);
+    cluster.getGroup(1).transferLeadership(2);
+    cluster.awaitLeaderOtherThan(1);
+    assertThat(cluster.world.nowMs() - stallMs).isLessThan(500);
+    assertThat(cluster.getCommittedCommands()).contains(command);
+  }
+
+  @Test
+  void formerLeaderWithASlowDiskNeverStaysCaughtUpForTwoSeconds() {
+    RaftCluster cluster = RaftCluster.startWithLeader(11);
+    cluster.getNode(1).setMaxWorkerDelayMs(500);
+    cluster.getGroup(1).transferLeadership(2);
+    int caughtUpMs = 0;
+    for (int i = 0; i < 1_000; i++) {
+      cluster.findLeaders().forEach(cluster::propose);
+      cluster.world.runFor(10);
+      caughtUpMs = cluster.getStatus(2).caughtUpNodeIds().contains(1) ? caughtUpMs + 10 : 0;
+      assertThat(caughtUpMs).isLessThan(2_000);
+    }
+    assertThat(cluster.findLeaders()).containsExactly(2);
+  }
+
+  @Test
   void transferKeepsEveryProposalAndNeedsNoTimeout() {
     RaftCluster cluster = RaftCluster.startWithLeader(9);
     long startMs = cluster.world.nowMs();

@@ -60,7 +60,7 @@ class SlowNodeTest {
   void mildlySlowNodeHandsOverOneShardAtATime() {
     slowDown(6, 35, 90);
     cluster.waitUntil("a shard moves", 6_000, () -> countMoves() > 0);
-    world.runFor(300);
+    world.runFor(500);
     assertThat(countLeaderships().getFirst()).isEqualTo(1);
   }
 
@@ -222,6 +222,14 @@ class SlowNodeTest {
   void leaderWithASlowDiskHandsOverForGood(int maxSyncMs) {
     world.getNode(6).setMaxWorkerDelayMs(maxSyncMs);
     writeFor(10_000);
+    assertThat(countLeaderships()).containsExactly(0, 3, 3);
+    assertThat(countMoves()).isEqualTo(2);
+  }
+
+  @Test
+  void diskThatStaysSlowBeyondTheBackoffGetsNoShardBack() {
+    world.getNode(6).setMaxWorkerDelayMs(500);
+    writeFor(140_000);
     assertThat(countLeaderships()).containsExactly(0, 3, 3);
     assertThat(countMoves()).isEqualTo(2);
   }

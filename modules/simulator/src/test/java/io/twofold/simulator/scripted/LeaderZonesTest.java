@@ -101,12 +101,23 @@ class LeaderZonesTest extends ScriptedCluster {
   }
 
   @Test
+  void saturatedLeaderShedsNothingToAnotherZone() {
+    startWithLeaderZones("zone-0");
+
+    listHosts(0).forEach(host -> host.setCpuPercent(100));
+    world.runFor(5_000);
+
+    assertThat(listLeaderZones()).containsOnly(0);
+  }
+
+  @Test
   void slowLeaderShedsNothingToAnotherZoneWhileARoundTripCostsMore() {
     startWithLeaderZones("zone-0");
 
     listHosts(0).forEach(host -> DutyCycle.start(world, host.machine(), 50, 100));
     world.runFor(5_000);
 
+    assertThat(cluster.sumGauge("twofold.node.slow")).isPositive();
     assertThat(listLeaderZones()).containsOnly(0);
   }
 

@@ -60,10 +60,10 @@ class LockTablePropertyTest {
         assertEveryWaiterHasABlocker(locks);
       }
       if (step % 50 == 0) {
-        List<List<Blocker>> blockers = listBlockersOfEachKey(locks);
+        List<List<Blocker>> blockers = listBlockersOfProbedKeys(locks);
         locks.startedProbes.clear();
         locks.world.runFor(MAX_PROBE_INTERVAL_MS);
-        if (blockers.equals(listBlockersOfEachKey(locks))) {
+        if (blockers.equals(listBlockersOfProbedKeys(locks))) {
           assertThat(locks.startedProbes).containsAll(blockers);
         }
       }
@@ -105,10 +105,12 @@ class LockTablePropertyTest {
   }
 
   private static void assertEveryWaiterHasABlocker(LockTableFixture locks) {
-    assertThat(listBlockersOfEachKey(locks)).noneMatch(List::isEmpty);
+    assertThat(locks.table.getContendedLocks())
+        .noneMatch(lock -> locks.table.waits.probes.listBlockers(lock, null).isEmpty());
   }
 
-  private static List<List<Blocker>> listBlockersOfEachKey(LockTableFixture locks) {
+  /** Omits the keys that only preclaims wait for, which get no probe (R221). */
+  private static List<List<Blocker>> listBlockersOfProbedKeys(LockTableFixture locks) {
     return locks.table.getContendedLocks().stream()
         .filter(lock -> !lock.queue.listWaiters().stream().allMatch(waiter -> waiter.isPreclaim))
         .map(lock -> locks.table.waits.probes.listBlockers(lock, null))

@@ -666,7 +666,7 @@ They come from the changes to the manual and the changelog since `ebec4f86`. The
 | 10 | A finalized 0.7.0 is upgraded under load, and a node can be rolled back before the finalization. | Histories |
 | 11 | Old images of most replicas never show half of a transaction, and stop at the first contact with a later record. A former directory serves no stale data. | Only a reading of their tests |
 | 12 | A node with a hung volume hands over its shards, fails `/health`, and is replaced. | Not checked |
-| 13 | Deleted cold data is gone within its bound, and a pin keeps a restored cluster's segments. | Not checked |
+| 13 | Deleted cold data is gone within its bound, and a pin keeps a restored cluster's segments. | Only the pin |
 | 14 | Bulk and background work raise the ordinary latency by a bounded factor. A transaction never waits for a shard that it does not touch. | Not checked |
 | 15 | The changelog's fixes for PostgreSQL and imports | Not checked |
 
@@ -682,6 +682,30 @@ A kill is no power loss here: a *reboot* is a kill that also deletes the sync ma
 
 The *shapes* are 60,000 transactions of repeated shapes, with every kind of operation but scans, every column type, nulls, wrong types, and arguments around the limits of a template.
 Each client ran them on a fresh node of each release, and the other client then resent them.
+
+### Results
+
+Every history ended with a restart of all nodes and the restore of a backup. None had a violation. All had the feed, snapshots and splits of each role, and three nodes unless noted.
+`backup_hold_timeout` was 1 s, except in the first. The first three shared their cores, and the others had 14 of their own.
+
+| Commit | Commits | Median a second | Snapshots | Exports | Faults besides a kill, and an old disk |
+|---|--:|--:|--:|--:|---|
+| `4ce22c605` | 620,198 | | 1 | 2 | Upgrade with a rollback, reboots of two and of all, empty disk, stale majority, absent cold store |
+| `f12e00584`, before its rebase | 708,330 | | 8 | | Six nodes, tiering only at the end: reboot of two, empty disk, stale majority, pause of 20 s, cuts |
+| `e89d83788` | 968,118 | | 14 | | Deletion of generations: reboot of two, pauses, slow node, cuts, absent cold store |
+| `2ae11f546` | 4,464,441 | 15,305 | 3 | 2 | Upgrade with a rollback, reboot of all, empty disk, stale majority, pauses, slow node, cut |
+| `e89d83788` | 10,995,892 | 51,583 | 21 | 2 | Reboot of all, pauses, slow node, cuts, absent cold store |
+| `024930871` | 9,316,589 | 44,874 | 7 | 2 | Upgrade with a rollback, reboot of two, empty disks, stale majority, pauses, slow node, cut |
+| `3d60b3527` | 10,422,258 | 46,617 | 10 | 2 | Upgrade with a rollback, reboot of all, empty disk, pauses, slow node, cuts, absent cold store |
+
+The run on `2ae11f546` was saturated, with 100 transactions a second on twelve vehicles among its load. The later ones had a quarter or a sixteenth of those. The rate fell to 2,000 a second at worst during the last upgrade.
+
+- **Shapes.** On `4ce22c605` and `3d60b3527`, all four pairings gave the same 60,000 replies, and over 43,000 resends by the other client were duplicates.
+- **Indexes, constraints and expiry.** The HTTP checker of 0.7.0 ran with tiering after 1 s, on `2ae11f546` and `024930871`. It found no violation among 14,159 and 23,342 transactions.
+- **Pins.** A cluster that was restored from the archive kept its 1,000 cold documents, also while it was stopped and the archive's point had expired.
+- **Seeds.** 262075, 20060 and 300 from 910000000 passed on `2ae11f546`. Of the next 200 on `024930871`, 910000417 failed, as it does on `3d60b3527`:
+  node 13 is added after `cluster recover`, while the expelled nodes still run, and is cut off for 233 ms. It is then declared dead, and sees no leader for the remaining 50 s. The cause is unknown.
+- **`export --archive`** failed with a bare `NoSuchFileException` on `4ce22c605` if `--work-directory` was absent.
 
 ### Changed tests
 

@@ -30,6 +30,16 @@ Only commits without results join a block. Nothing ever rewrites those, so `forg
 
 Before cohorts, on 14 cores of a busy machine at 120,000/s, the coordinator nodes took 41.5, 28.1 and 30.7 µs without blocks, and 25.8, 32.2 and 29.6 with them. That shows nothing but the noise.
 
+With cohorts, at 400,000/s on 32 idle cores, three alternating runs each, in µs for each check-in:
+
+| | Without blocks | With them |
+|---|---|---|
+| The coordinators' checkpoints and applying | 4.9, 2.5, 3.8 | 2.4, 1.4, 1.2 |
+| All threads but the JIT | 62.0, 61.9, 62.8 | 63.1, 59.3, 57.9 |
+| Steal, core-seconds | 8, 11, 2 | 19, 1, 0 |
+
+That is about 2 µs. Runs that fell behind, which were all three without blocks and the first with them, cost more everywhere, so the totals overstate the gain.
+
 ## Ids from fast clocks
 
 `SeenIds` proves most ids new without a read. It had two weaknesses. A new leader trusted only times above the highest stored id, so one id dated a year ahead disabled it for a year.

@@ -44,3 +44,32 @@ But three machines with 0.4 to 1.8 cores of steal and run queues of three to fou
 The generators then sat at their limit of 65,536 requests in flight. By inference, a slower coordinator's credit windows cap its share, and its backlog takes the client's whole limit.
 
 The emptied machine still spent 0.9 cores on storage, more than most leaders.
+
+That inference was partly wrong. The single coordinator loop of those three machines was 90 to 99% busy, against 45% on machines with faster cores. And a bug kept a credit window from growing when one message answered all of it.
+
+## Five minutes at `3d60b352`
+
+Other machines, with the new default of 24 coordinator shards, loops balanced by weight, and that bug fixed. One run, whose audit found 176 million readings. 0.7.0 did not run on these machines.
+
+| | Committed/s | Failed | p50; p99, ms |
+|---|--:|--:|--:|
+| `3d60b352` | 535,000 | 11% | 119; 3,064 |
+| The limit, afterwards, at two intervals | 600,000 | 0 | 26; 55, and 42; 99 |
+
+| Stage | Half; 90%; 99% have finished, ms, at most | Mean on the quietest and on the slowest coordinator, ms |
+|---|--:|--:|
+| Admission | 2; 10; 1,000 | 11; 25 |
+| A row shard's vote | 50; 100; 1,000 | 44; 66 |
+| The document shard's vote, in parallel | 50; 100; 1,000 | 38; 59 |
+| The decision | 15; 50; 100 | 11; 31 |
+
+| The servers' 96 cores | Cores |
+|---|--:|
+| Event loops; gRPC; storage; the log; the rest of the process | 25.0; 4.9; 9.7; 1.3; 5.6 |
+| Outside the process | 11.1 |
+| Idle with a disk request outstanding | 1.0 |
+| Stolen | 6.5 |
+| Idle | 31 |
+
+No coordinator stands out any more. The run alternates between two states, for tens of seconds each: the full rate at a p99 of 84 to 430 ms, and 70 to 95% of it at 1 to 3 s.
+There were 81 leader moves, and 47,000 lock waits and 310 deadlock victims a second, although check-ins conflict only on trips. What starts a bad period was not examined.

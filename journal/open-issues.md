@@ -19,7 +19,8 @@ None is known.
 | A standby is promoted that was disconnected during an attachment, or follows another standby and is not in the URL, or before the attachment has replied. | [Lagging standbys](bugs/attachment-ignored-lagging-standbys.md) | `DetachTableTest.standbyThatLacksAnAttachedTableGetsNoEmptyOne` and `StandbyPromotionTest.standbyThatLacksARecordedAttachmentStopsTheShard` assert the stop, since the lost rows make it the safe result |
 | An add creates a row from a default whose text cannot be parsed again. | [Text of a default](bugs/add-parsed-the-text-of-a-default.md) | `UserCodeTest.addCreatesARowFromADefaultWhoseTextIsAmbiguous` |
 | The role has lost USAGE on PL/pgSQL, and a default has user code. | [`stores10-4`](bugs/planning-of-a-default-needs-plpgsql.md) | `UserCodeTest.defaultWithUserCodeIsComputedWithoutUsageOfPlpgsql` |
-| A node is added after a recovery, while expelled nodes still run. | [Seed 910000417](independent-check.md#release-080) | None yet: `bin/simulate --seed 910000417` fails on `3d60b3527` |
+| A node is added after a recovery, while expelled nodes still run. | [Seed 910000417](independent-check.md#release-080), [seed 920001699](changed-fault-tests-0.8.0.md#seed-920001699) | None yet: `bin/simulate --seed 910000417` and seed 920001699 fail on `3d60b3527` |
+| With one replica, all nodes reboot during a move of the metadata shard. | [Seed 920000760](changed-fault-tests-0.8.0.md#seed-920000760) | `bin/simulate --seed 920000760` fails on `3d60b3527`. The entry describes a test and a fix |
 | The only holder of a lease's new generation is lost. | [Seed 800004823](bugs/loss-of-the-only-lease-holder-needs-an-operator.md) | `NodeLeaseTest.survivorAcquiresAfterTheOnlyHolderOfAGenerationIsExpelled` |
 | New bounds exclude a former default, or a changed default needs a tablespace's privilege. | [A lead](leads/postgresql.md), [`tables10-1`](bugs/changed-default-needed-an-unreported-privilege.md) | None has been written: the first was seen once, and the second found by reading |
 | A database fails briefly after a reboot and a recovery. | [Seed 810004461](bugs/lease-was-delayed-after-a-recovery.md) | None has been written. That seed shows it |

@@ -27,3 +27,8 @@ has one JVM for each five cores instead of ten. With four JVMs on four cores of 
 With 800 or 200 in flight none failed, but the nodes allocated 14.5 and 17 KB for each, against a limit of 12 KiB that assumes large batches. So it keeps its load and limit, and is skipped below eight cores. On eight it took 21 s.
 
 It was the only failure of `.ci/run` at `1dbd3c6e` on two cores without root, which took 81 minutes.
+
+## The slow modules side by side
+
+On one machine the tests of `cli` and `postgres` summed to 1,790 and 1,320 s, and `cli` started only after its dependencies' tests. With 16 cores or more, `bin/test` now compiles once,
+and then runs the four slowest modules and the rest in five Maven processes. With six JVMs each for `cli` and `postgres`, the 42 port ranges ran out and two servers could not bind, so each process has three.

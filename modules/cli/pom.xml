@@ -11,11 +11,6 @@
   <artifactId>twofold-cli</artifactId>
   <description>The twofold command.</description>
 
-  <properties>
-    <!-- These tests mostly wait for processes, and take longest of all modules. -->
-    <test.fork.count>0.2C</test.fork.count>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.twofold</groupId>
